@@ -3,7 +3,7 @@
 //! Visitors, directory lookups and moves would in time connect every node to every other, and each
 //! first contact would wait some long round trips for a handshake. So in a large cluster a frame for
 //! a stranger goes to a *gateway* in the stranger's zone, which passes it on. A node has gateways of
-//! its own only in the nearest zones. For each other zone, one node is the *exit* for all of its own.
+//! its own only in the nearest zones. For each other zone, one hub is the *exit* for all of its own.
 //!
 //! Gateways are always connected, so a detour goes through them too: to the gateway in a third zone,
 //! from there to that node's gateway in the receiver's zone, and on to the receiver.
@@ -14,6 +14,7 @@ use edgeward_topology::{NodeId, Topology, Zone, ZoneId};
 use super::detector::Detector;
 use super::peer::Peer;
 use super::third_zones::{NEAR_ZONES, third_zones};
+use super::watch::{hubs, place_among};
 use crate::time::Instant;
 
 /// How many of a zone's nodes are tried as the gateway before the zone is taken to be dark.
@@ -53,25 +54,28 @@ impl Gateways {
         peers: &mut Detector,
         now: Instant,
     ) -> Self {
-        let (home, own_place) = home_of(me, topology);
+        let (home, _) = home_of(me, topology);
+        let relays = |zone: &Zone| if is_mesh { zone.nodes.clone() } else { hubs(zone, topology) };
+        let own = relays(home);
+        let own_place = place_among(&own, me, topology);
         let mut by_zone = vec![None; topology.zones().len()];
         for (rank, zone) in home.neighbours.iter().map(|zone| topology.zone(*zone)).enumerate() {
             // Both ends come to the same place in their zones' lists, and so share a connection.
+            let (theirs, shared_place) = (relays(zone), home.id.index() + zone.id.index());
+            let own_exit = from_place(&own, shared_place, 1).find(|node| may_relay(*node, peers));
             let (place, exit, pace) = if is_mesh || rank < NEAR_ZONES {
                 (own_place, None, Pace::Slow)
             } else {
-                let place = home.id.index() + zone.id.index();
-                let exit = exit_to(zone, home, peers).filter(|node| *node != me);
+                let exit = own_exit.filter(|node| *node != me);
                 // A whole zone waits for an exit to notice that its gateway has died.
-                (place, exit, if exit.is_none() { Pace::Fast } else { Pace::None })
+                (shared_place, exit, if exit.is_none() { Pace::Fast } else { Pace::None })
             };
-            let gateway = choose_gateway(zone, place, pace, peers, now);
+            let gateway = choose_gateway(&theirs, place, pace, peers, now);
             // The exit is the sentry of a zone with which this one shares groups.
             let is_close = rank < NEAR_ZONES
                 || zone.neighbours.iter().take(NEAR_ZONES).any(|it| *it == home.id);
-            if !is_mesh && is_close && exit_to(zone, home, peers) == Some(me) {
-                let place = home.id.index() + zone.id.index();
-                let guarded = choose_gateway(zone, place, Pace::Fast, peers, now);
+            if !is_mesh && is_close && own_exit == Some(me) {
+                let guarded = choose_gateway(&theirs, shared_place, Pace::Fast, peers, now);
                 guarded.into_iter().for_each(|node| peers.guard(node, now));
             }
             by_zone[zone.id.index()] = gateway.map(|gateway| Way { exit, gateway });
@@ -80,12 +84,11 @@ impl Gateways {
     }
 
     /// The nodes whose clocks speak for each zone: all of this node's own, and a few of any other.
-    /// Those few are the candidates for its gateway, so most need no new connection.
     pub(crate) fn timekeepers(me: NodeId, topology: &Topology) -> Vec<Vec<NodeId>> {
         let (home, place) = home_of(me, topology);
         let choose = |zone: &Zone| match zone.id == home.id {
             true => zone.nodes.clone(),
-            false => candidates(zone, place).collect(),
+            false => candidates(&zone.nodes, place).collect(),
         };
         topology.zones().iter().filter(|zone| !zone.nodes.is_empty()).map(choose).collect()
     }
@@ -166,20 +169,15 @@ impl Gateways {
     }
 }
 
-fn exit_to(zone: &Zone, home: &Zone, peers: &Detector) -> Option<NodeId> {
-    let mut exits = from_place(&home.nodes, home.id.index() + zone.id.index(), 1);
-    exits.find(|node| may_relay(*node, peers))
-}
-
 fn choose_gateway(
-    zone: &Zone,
+    nodes: &[NodeId],
     place: usize,
     pace: Pace,
     peers: &mut Detector,
     now: Instant,
 ) -> Option<NodeId> {
     let mut fallback = None;
-    for node in candidates(zone, place) {
+    for node in candidates(nodes, place) {
         if pace != Pace::None {
             peers.monitor(node, pace, now);
         }
@@ -204,9 +202,9 @@ fn home_of(me: NodeId, topology: &Topology) -> (&Zone, usize) {
 }
 
 /// Nodes that are far apart in the zone's list, so that they are on different sites.
-fn candidates(zone: &Zone, place: usize) -> impl Iterator<Item = NodeId> {
-    let stride = (zone.nodes.len() / GATEWAY_CANDIDATES).max(1);
-    from_place(&zone.nodes, place, stride).take(GATEWAY_CANDIDATES)
+fn candidates(nodes: &[NodeId], place: usize) -> impl Iterator<Item = NodeId> {
+    let stride = (nodes.len() / GATEWAY_CANDIDATES).max(1);
+    from_place(nodes, place, stride).take(GATEWAY_CANDIDATES)
 }
 
 fn from_place(nodes: &[NodeId], place: usize, stride: usize) -> impl Iterator<Item = NodeId> {

@@ -36,4 +36,4 @@ pub use path::Route;
 pub use peer::{Liveness, Peer, detection_time, is_heard, is_quiet, was_seen_to_restart};
 pub(crate) use table::Signal;
 pub use watch::Duty;
-pub(crate) use watch::{observed_by, sentries};
+pub(crate) use watch::{hubs, observed_by, sentries};

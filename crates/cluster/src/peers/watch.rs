@@ -1,18 +1,21 @@
 //! Which neighbours a node monitors closely although it shares nothing with them, and how often it must wake.
 //!
-//! **In a large cluster, a node that no partition depends on has no fast heartbeat and no fast timer.** Whoever
-//! sends it something that matters waits for an answer, and so finds out if it has died.
+//! **In a large cluster, a *spare* node, on which no partition depends, has no fast heartbeat and no fast timer.**
+//! The *hubs*, where leaders go first, do the relaying and the guarding. Whoever sends a spare node something that
+//! matters waits for an answer, and so finds out if it has died.
 
 use std::time::Duration;
 
-use edgeward_topology::{NodeId, Topology};
+use edgeward_topology::{NodeId, Topology, Zone};
 
 use crate::time::ms;
 
 /// How many nodes of its zone monitor each node closely, besides those that share partitions with it.
 const OBSERVERS: usize = 8;
+/// With fewer, the loss of a site or two would leave none.
+const FEWEST_HUBS: usize = 3;
 /// So many are tried as a node's sentry, while those before them are silent.
-const SENTRY_CANDIDATES: usize = 3;
+const SENTRY_CANDIDATES: usize = 2;
 /// How far apart the ticks of a spare node are, while all its links rest.
 pub(super) const DOZE: Duration = ms(250);
 
@@ -37,15 +40,23 @@ pub(crate) fn observed_by(me: NodeId, nodes: &[NodeId]) -> impl Iterator<Item = 
     distances.flat_map(|it| [it, nodes.len() - it]).map(move |it| nodes[(place + it) % nodes.len()])
 }
 
+/// The first node of each site, or all the nodes of a zone that has few sites.
+pub(crate) fn hubs(zone: &Zone, topology: &Topology) -> Vec<NodeId> {
+    let firsts = zone.sites.iter().filter_map(|site| topology.site(*site).nodes.first());
+    let firsts = Vec::from_iter(firsts.copied());
+    if firsts.len() < FEWEST_HUBS { zone.nodes.clone() } else { firsts }
+}
+
 /// The candidates for the sentry of `me`, which learns of its role from the fast heartbeats that `me` asks of it.
-/// They are the first nodes of the sites half way round the zone's list, since those are awake anyway.
-pub(crate) fn sentries(me: NodeId, topology: &Topology) -> impl Iterator<Item = NodeId> {
-    let node = topology.node(me).expect("a node is in its own topology");
-    let (sites, own) = (&topology.zone(node.zone).sites, node.site);
-    let place = sites.iter().position(|site| *site == own).unwrap_or(0);
-    let round = sites.iter().cycle().skip(place + sites.len() / 2).take(sites.len());
-    let others =
-        round.filter(move |it| **it != own).flat_map(|it| topology.site(*it).nodes.first());
-    let at_home = topology.site(own).nodes.iter().filter(move |it| **it != me);
-    others.chain(at_home).copied().take(SENTRY_CANDIDATES)
+/// They are the hubs from half way round the list, and so on other sites.
+pub(crate) fn sentries(me: NodeId, hubs: &[NodeId], topology: &Topology) -> Vec<NodeId> {
+    let round = hubs.iter().cycle().skip(place_among(hubs, me, topology) + hubs.len() / 2);
+    round.take(hubs.len()).copied().filter(|it| *it != me).take(SENTRY_CANDIDATES).collect()
+}
+
+/// The place of `me` among its zone's hubs, or else that of its site's.
+pub(super) fn place_among(hubs: &[NodeId], me: NodeId, topology: &Topology) -> usize {
+    let site = |node: NodeId| topology.node(node).map(|it| it.site);
+    let own = hubs.iter().position(|it| *it == me);
+    own.or_else(|| hubs.iter().position(|it| site(*it) == site(me))).unwrap_or(0)
 }

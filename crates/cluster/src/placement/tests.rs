@@ -252,8 +252,11 @@ const CASES: &[(&[Given], &[Handoff])] = {
         (&[], &[]),
         (&[Wiped(3)], &[(ReplaceDisk, 0, [0, 3, 6])]),
         (&[Down(3, 5)], &[]),
-        (&[Down(3, 25)], &[(Repair, 0, [0, 6, 9])]),
-        (&[Draining(6)], &[(Repair, 0, [0, 3, 9])]),
+        // The next node of its site stands in for one that is out, as a follower and as a leader.
+        (&[Down(3, 25)], &[(Repair, 0, [0, 4, 6])]),
+        (&[Down(0, 25), Members([1, 3, 6]), Moved(30)], &[]),
+        (&[Down(3, 25), Down(4, 25), Down(5, 25)], &[(Repair, 0, [0, 6, 9])]),
+        (&[Draining(6)], &[(Repair, 0, [0, 3, 7])]),
         (&[Members([0, 1, 3])], &[(Repair, 0, [0, 3, 6])]),
         (&[AbandonedHop], &[(Repair, 0, [0, 3, 6])]),
         (&[Asked(1)], &[(Move, 3, [0, 3, 6])]),
@@ -436,10 +439,10 @@ fn an_urgent_repair_keeps_no_slow_member_to_spare_a_move() {
         let target = at(NodeId(0), &givens, |it, view| place(&profile, it, view)).unwrap().unwrap();
         Vec::from_iter(target.configuration.data_members().iter().map(|it| it.node.0))
     };
-    assert_eq!(data_after(&[]), [0, 6, 9, 24, 27, 30]);
-    assert_eq!(data_after(&[Slow(27, 25)]), [0, 6, 9, 12, 15, 18]);
+    assert_eq!(data_after(&[]), [0, 4, 6, 24, 27, 30]);
+    assert_eq!(data_after(&[Slow(27, 25)]), [0, 4, 6, 12, 15, 18]);
     // The move would keep this one too.
-    assert_eq!(data_after(&[Slow(6, 5)]), [0, 6, 9, 24, 27, 30]);
+    assert_eq!(data_after(&[Slow(6, 5)]), [0, 4, 6, 24, 27, 30]);
 }
 
 #[test]

@@ -165,7 +165,7 @@ impl Script {
     pub(crate) fn turn(&mut self) {
         let cluster = &mut self.cluster;
         cluster.advance_start(false);
-        cluster.begin_turn(Instant(0));
+        cluster.begin_turn(Default::default());
         cluster.take_new_catalog();
         cluster.check_health(Duration::ZERO);
         cluster.on_tick(Strain {

@@ -97,28 +97,26 @@ fn a_visitors_write_finds_out_that_a_resting_exit_or_gateway_has_died() -> Resul
     Ok(())
 }
 
-/// With three nodes at each site, two are spare, and have no sentry.
+/// With three nodes at each site, two are spare. They have no sentry, so no frame may depend on them.
 #[test]
-fn a_visitors_write_finds_out_that_a_spare_exit_or_gateway_has_died() -> Result<(), Violation> {
-    let (leader, visitor) = (NodeId(0), NodeId(45));
-    // The two zones' exits are at this place in their lists.
-    for victim in [5, 45 + 5].map(NodeId) {
-        let mut plan = Plan::calm([6, 3, 3], &[Tolerance::LOCAL]);
-        (plan.settings.placement.follow, plan.settings.mesh_limit) = (false, 0);
-        let mut cluster = Cluster::start(plan)?;
-        cluster.put(0)?;
-        cluster.move_to(0, leader)?;
-        cluster.try_put(visitor, 0)?.expect("all are well");
-        cluster.wait(40_000)?;
-        cluster.inflict(Harm::Pause.on(victim));
-        let began_ms = cluster.now_ms();
-        let answer = cluster.try_put(visitor, 0)?;
-        let took_ms = cluster.now_ms() - began_ms;
-        assert!(answer.is_ok() && took_ms < 900, "without {victim}: {answer:?} in {took_ms} ms");
-        cluster.heal();
-        cluster.finish()?;
+fn a_visitors_write_does_not_wait_for_spare_nodes_that_have_just_died() -> Result<(), Violation> {
+    let (leader, visitor) = (NodeId(0), NodeId(46));
+    let mut plan = Plan::calm([6, 3, 3], &[Tolerance::LOCAL]);
+    (plan.settings.placement.follow, plan.settings.mesh_limit) = (false, 0);
+    let mut cluster = Cluster::start(plan)?;
+    cluster.put(0)?;
+    cluster.move_to(0, leader)?;
+    cluster.try_put(visitor, 0)?.expect("all are well");
+    cluster.wait(40_000)?;
+    for spare in [2, 4, 5, 7, 8, 47, 49, 50, 52, 53] {
+        cluster.inflict(Harm::Pause.on(NodeId(spare)));
     }
-    Ok(())
+    let began_ms = cluster.now_ms();
+    let answer = cluster.try_put(visitor, 0)?;
+    let took_ms = cluster.now_ms() - began_ms;
+    assert!(answer.is_ok() && took_ms < 400, "{answer:?} in {took_ms} ms");
+    cluster.heal();
+    cluster.finish()
 }
 
 #[test]
