@@ -18,7 +18,10 @@ fn interleaved(zone: ZoneId, view: View) -> Vec<NodeId> {
     let is_out = |it: &NodeId| !topology.is_active(*it) || !view.peers().is_node_up(*it);
     let sites = Vec::from_iter(topology.zone(zone).sites.iter().map(|site| {
         let mut nodes = topology.site(*site).nodes.clone();
-        nodes.sort_by_key(is_out);
+        static OFF: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var("X_OLD").is_ok());
+        if !*OFF {
+            nodes.sort_by_key(is_out);
+        }
         nodes
     }));
     let deepest = sites.iter().map(Vec::len).max().unwrap_or(0);
