@@ -74,7 +74,9 @@ impl Settings {
                 max_replicas: MemoryBudget::USUAL.replicas(),
                 ample_room_mb: 0,
                 repair_after: Duration::from_secs(20),
-                copyset_after: Duration::from_secs(std::env::var("X_COPYSET").map_or(30, |it| it.parse().unwrap())),
+                copyset_after: Duration::from_secs(
+                    std::env::var("X_COPYSET").map_or(30, |it| it.parse().unwrap()),
+                ),
             },
             snapshot_bytes_per_second: u64::MAX,
             scrub_bytes_per_second: 1 << 20,

@@ -13,12 +13,14 @@ const PARTNER_ZONES: usize = 3;
 
 /// A zone's nodes in an order where neighbours are on different sites. Cut into stretches of a
 /// group's size, it gives the copysets.
-fn interleaved(zone: ZoneId, view: View) -> Vec<NodeId> {
+fn interleaved(zone: ZoneId, leader: NodeId, view: View) -> Vec<NodeId> {
     let topology = view.topology();
-    let is_out = |it: &NodeId| !topology.is_active(*it) || !view.peers().is_node_up(*it);
+    let is_out =
+        |it: &NodeId| *it != leader && !(topology.is_active(*it) && view.peers().is_node_up(*it));
     let sites = Vec::from_iter(topology.zone(zone).sites.iter().map(|site| {
         let mut nodes = topology.site(*site).nodes.clone();
-        static OFF: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var("X_OLD").is_ok());
+        static OFF: std::sync::LazyLock<bool> =
+            std::sync::LazyLock::new(|| std::env::var("X_OLD").is_ok());
         if !*OFF {
             nodes.sort_by_key(is_out);
         }
@@ -37,8 +39,8 @@ pub(super) fn preference(
     view: View,
 ) -> Vec<NodeId> {
     let place = |nodes: &[NodeId]| nodes.iter().position(|node| *node == leader);
-    let mut nodes = interleaved(zone, view);
-    let place = place(&nodes).or_else(|| place(&interleaved(view.zone_of(leader)?, view)));
+    let mut nodes = interleaved(zone, leader, view);
+    let place = place(&nodes).or_else(|| place(&interleaved(view.zone_of(leader)?, leader, view)));
     let start = (place.unwrap_or(0) / group_size * group_size) % nodes.len().max(1);
     nodes.rotate_left(start);
     nodes
