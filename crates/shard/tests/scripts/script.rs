@@ -273,7 +273,7 @@ impl Script {
     pub(crate) fn stand_still(&mut self, span: Duration) {
         self.now.instant = self.now.instant + span;
         self.cluster.set_clock(self.now);
-        self.cluster.begin_turn(Instant(0));
+        self.cluster.begin_turn(Default::default());
     }
 
     /// The answers that clients were given since the last call, with their tickets.
