@@ -1,28 +1,37 @@
 //! What is done to every partition before the load and after it.
 
 use std::rc::Rc;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use edgeward_api::{CreatePartitionRequest, Error, Fate, Reason, call::Request};
 use edgeward_history::Key;
 use futures_util::{StreamExt, TryStreamExt, stream};
+use tokio::sync::Semaphore;
 
 use super::generator::{Generator, HEAL_PATIENCE, PendingWrite, RETRY_PAUSE};
 use super::wire;
 use super::workload::{self, Draft, Query};
-use crate::plan::Class;
+use crate::plan::{Class, Plan};
 use crate::tally::{Count, Worst};
 
 /// How many partitions a client works on at once, if that takes a few bytes each, and if it takes
 /// all their data. With more, nodes fall so far behind that they take each other for dead.
 const SMALL_AT_ONCE: usize = 256;
 const BULKY_AT_ONCE: usize = 48;
-/// With more sites than this and than cores, those numbers are for each core, and the clients share them.
+/// With more sites than this and than cores, the clients take turns.
 const FEW_SITES: usize = 24;
 const FILLS_AT_ONCE_PER_PARTITION: usize = 4;
 const SET_UP_PATIENCE: Duration = Duration::from_secs(90);
 const PAGE_KEYS: u32 = 1000;
+
+/// How many of a machine's clients may work on all their partitions at once. On a crowded machine a few at full
+/// speed share frames and syncs, whereas all at a trickle would pay for each partition apart.
+pub(crate) fn turns(plan: &Plan, machines: usize, cores: usize) -> Arc<Semaphore> {
+    let is_crowded = plan.topology.sites().len() > (machines * cores).max(FEW_SITES);
+    Arc::new(Semaphore::new(if is_crowded { cores } else { Semaphore::MAX_PERMITS }))
+}
 
 /// Creates the partitions whose players begin at this site, fills them, and brings back any whose
 /// leader has left meanwhile, so that every run begins alike.
@@ -171,10 +180,6 @@ async fn for_each_partition<F: Future<Output = Result<()>>>(
     let is_ours = |&number: &u32| generator.serves(number, plan.partition(number).home_at(at_us));
     let mut numbers: Vec<_> = plan.numbers().filter(is_ours).collect();
     numbers.sort_by_key(|&number| plan.partition(number).fill_bytes.is_none());
-    let cores = generator.desk.all_cores;
-    let at_once = match plan.topology.sites().len() > cores.max(FEW_SITES) {
-        true => (at_once * cores * numbers.len() / plan.partitions.len()).clamp(1, at_once),
-        false => at_once,
-    };
+    let _turn = generator.desk.turns.acquire().await?;
     stream::iter(numbers).map(Ok).try_for_each_concurrent(at_once, task).await
 }

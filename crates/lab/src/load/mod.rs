@@ -25,7 +25,7 @@ mod wire;
 mod workload;
 
 pub(crate) use before_and_after::{
-    count_swaps, inspect_settled, probe_after_heal, read_back, set_up,
+    count_swaps, inspect_settled, probe_after_heal, read_back, set_up, turns,
 };
 pub(crate) use crew::{Access, Crew};
 pub(crate) use feed::{add_feeds, check_feeds, consume_feeds};
