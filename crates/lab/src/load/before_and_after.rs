@@ -30,6 +30,7 @@ const PAGE_KEYS: u32 = 1000;
 /// speed share frames and syncs, whereas all at a trickle would pay for each partition apart.
 pub(crate) fn turns(plan: &Plan, machines: usize, cores: usize) -> Arc<Semaphore> {
     let is_crowded = plan.topology.sites().len() > (machines * cores).max(FEW_SITES);
+    let cores = std::env::var("X_TURNS").map_or(cores, |it| it.parse().unwrap());
     Arc::new(Semaphore::new(if is_crowded { cores } else { Semaphore::MAX_PERMITS }))
 }
 
@@ -44,7 +45,10 @@ pub(crate) async fn set_up(generator: Rc<Generator>) -> Result<()> {
         place(generator, number, Request::CreatePartition(request))
     })
     .await?;
+    let note = |what| if generator.site.0 % 80 == 79 { eprintln!("[ {what} at {}", edgeward_link::now_us() / 1000) };
+    note("created");
     for_each_partition(generator, 0, BULKY_AT_ONCE, |number| fill(generator, number)).await?;
+    note("filled");
     // A node whose disk is slow from the start takes no leaders, and the run begins without them.
     if generator.plan.has_only_a_slow_disk(generator.site) {
         return Ok(());
@@ -180,6 +184,7 @@ async fn for_each_partition<F: Future<Output = Result<()>>>(
     let is_ours = |&number: &u32| generator.serves(number, plan.partition(number).home_at(at_us));
     let mut numbers: Vec<_> = plan.numbers().filter(is_ours).collect();
     numbers.sort_by_key(|&number| plan.partition(number).fill_bytes.is_none());
+    let at_once = at_once * std::env::var("X_TIMES").map_or(1, |it| it.parse().unwrap());
     let _turn = generator.desk.turns.acquire().await?;
     stream::iter(numbers).map(Ok).try_for_each_concurrent(at_once, task).await
 }
