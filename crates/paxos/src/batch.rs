@@ -8,11 +8,13 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use crate::{Accept, Ballot, Configuration, Member, Message, PartitionId, Slot, Values};
+use crate::{Accept, Ballot, Configuration, Member, Message, PartitionId, Slot, Values, encode_into};
 
 /// A batch is full at either of these, which keeps a pass over it within the processor's cache.
 const MOST_ENTRIES: usize = u8::MAX as usize + 1;
 const FULL_BYTES: usize = 64 << 10;
+/// A draft begins with this much room, and so is not moved five times for its first entry.
+const FIRST_BYTES: usize = 2 << 10;
 
 /// The sequence number of a log record that an outbox has issued. It does not name a client's write.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -209,7 +211,7 @@ pub struct Draft {
 
 impl Draft {
     pub(crate) fn new(configuration: Configuration, members: u64) -> Self {
-        let (spans, written, accepts) = Default::default();
+        let ((spans, written), accepts) = (Default::default(), Vec::with_capacity(FIRST_BYTES));
         Self { manifest: Manifest { configuration, members, spans, written }, accepts }
     }
 
@@ -246,8 +248,7 @@ impl Draft {
     pub(crate) fn push(&mut self, partition: PartitionId, accept: &Accept, written: WriteId) {
         let Accept { ballot, first, values, commit, held_by_all, introduction } = accept;
         assert!(introduction.is_none(), "an introduction must wait for its sync");
-        postcard::to_io(&(ballot, first, values, commit, held_by_all), &mut self.accepts)
-            .expect("writing to memory cannot fail");
+        encode_into(&(ballot, first, values, commit, held_by_all), &mut self.accepts);
         self.manifest.spans.push(Span::of(partition, accept));
         self.manifest.written = written;
     }

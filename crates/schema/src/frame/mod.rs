@@ -116,7 +116,7 @@ impl Frame {
 
     /// Appends the encoding to `out`.
     pub fn encode(&self, out: &mut Vec<u8>) {
-        postcard::to_io(self, out).expect("writing to memory cannot fail");
+        edgeward_paxos::encode_into(self, out);
     }
 
     /// Reads what [`Self::encode`] wrote.
