@@ -11,6 +11,7 @@
 //! - `scarcity` says when a node that is short of room steps aside;
 //! - `founding` notices a cluster that was never founded, and `catalog_sync` keeps the catalog new;
 //! - `admission` says which ranks of work the node has the CPU to begin;
+//! - `surroundings` says which peers are monitored for their own sake;
 //! - `placement` says, as pure functions of the view, where a partition should be;
 //! - `view` is what is published;
 //! - `marks` lists how far the disk has come with nodes of other zones, and so finds out if it has gone back;
@@ -44,6 +45,7 @@ mod scarcity;
 mod settings;
 mod slow_disks;
 mod strain;
+mod surroundings;
 mod sync_waits;
 mod thread_use;
 mod time;

@@ -3,9 +3,9 @@
 use edgeward_cluster::{Liveness, Relay, Route, TICK, ms};
 use edgeward_paxos::{Incarnation, Member, Reach};
 use edgeward_schema::{Catalog, Header, Health, Hearing, Load, LogRecord, Pace, Pauses};
-use edgeward_topology::{NodeId, Topology, ZoneId};
+use edgeward_topology::{NodeId, Topology, TopologyFile, ZoneId};
 
-use crate::script::{NEIGHBOURS, Script, member, topology};
+use crate::script::{NEIGHBOURS, Script, Start, member, topology};
 
 #[test]
 fn a_silent_neighbour_is_reported_down_once_and_up_when_it_speaks() {
@@ -17,6 +17,25 @@ fn a_silent_neighbour_is_reported_down_once_and_up_when_it_speaks() {
     script.run(ms(500), &[2]);
     script.hear(1, []);
     assert_eq!(script.changes, [(1, false), (1, true)]);
+}
+
+#[test]
+fn spare_nodes_are_watched_closely_only_while_they_hold_replicas_or_the_zone_has_trouble() {
+    let file = TopologyFile::grid([1, 3, 2], |_, _| 2, |_| Default::default());
+    let mut script = Script::start_in(Topology::new(file).unwrap(), Start::default());
+    script.headers.iter_mut().for_each(|header| header.link.wants = Pace::Slow);
+    let watched = |script: &mut Script, speakers: &[u16]| {
+        for _ in 0..4 {
+            script.run(ms(600), speakers);
+            script.cluster.on_sweep_ended();
+        }
+        Vec::from_iter((1..6).filter(|node| script.cluster.view().was_just_heard(NodeId(*node))))
+    };
+    assert_eq!(watched(&mut script, &[1, 2, 3, 4, 5]), [2, 4]);
+    script.headers[3].load.replicas = 1;
+    assert_eq!(watched(&mut script, &[1, 2, 3, 4, 5]), [2, 3, 4]);
+    assert_eq!(watched(&mut script, &[1, 2, 3, 5]), [1, 2, 3, 5]);
+    assert_eq!(watched(&mut script, &[1, 2, 3, 4, 5]), [2, 3, 4]);
 }
 
 #[test]

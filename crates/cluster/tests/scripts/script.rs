@@ -58,13 +58,17 @@ pub(crate) struct Script {
 }
 
 impl Script {
-    pub(crate) fn start(Start { log }: Start) -> Self {
+    pub(crate) fn start(start: Start) -> Self {
+        Self::start_in(topology(), start)
+    }
+
+    pub(crate) fn start_in(topology: Topology, Start { log }: Start) -> Self {
         let (mut past, now) = (Past::default(), Now::default());
         past.replay(LogRecord::Boot(FOUND.boot));
         log.into_iter().for_each(|record| _ = past.replay(record));
         let settings = Settings::new(NodeId(0));
         let disk = (past, FOUND.synced);
-        let mut cluster = Cluster::new(settings, member(0), topology(), disk, RUN_ID, now);
+        let mut cluster = Cluster::new(settings, member(0), topology, disk, RUN_ID, now);
         cluster.start(std::iter::empty());
         let header = |node| Header {
             from: member(node),
