@@ -36,8 +36,24 @@ A recorder that was killed every few seconds starved one partition for 23 s. Eac
 The rewind refused, and named that partition. A recorder's lease is now 2 s.
 By reading: after a whole restore the recorder took no new backup, and `lost restore` refuses one of an older edition. It now takes one at the first record of the new edition.
 
+## Two wrong answers, found by reading
+
+Both came of taking what was not read for nothing. A part with no record was taken to have changed nothing, though it could lie in a backup from before its trail, or in a gap.
+It needed no ten minutes: following a second keyspace later was enough. And a grafted part was taken to depend only on the keys that it changed, though its conditions read others.
+
+| option | verdict |
+|---|---|
+| Read every trail back to the oldest backup, and doubt if one is too short | It rests on the clocks of the recorder and of the backup, and a lost file still hides a part |
+| Ask each backup's last partners | Their times are by other clocks, a shop forgets them, and a deleted partition has none |
+| A record for every part, even one that changes nothing | Exact, and it would cover what such parts read. But it is a new kind of record for every consumer. Not built |
+| **Begin all keyspaces from one cut, and check each partition's sum of trades from there** | Built. The recorder takes that cut, and prunes by it. A sum that its records do not explain is a doubt |
+| List the keys that a part read | Ranges and absent keys need more than hashes |
+| **Say at which version the part took its keys** | Built: `held_for`. It replaces the table of each key's first touch, and lets a lowered partition take grafts |
+
+With right clocks every hold is from before the moment, so nothing more is lowered. The old rule kept a trade without what it had read in the first few of 1,000 skewed histories.
+
 ## What is left
 
 - Each command reads the whole trail from its backup on. A filter of the names in each hour would spare `history` and one player's rewind most of that.
 - `backup/cut` stays. A backup could be "save any version, then roll to one T", but that would make a feed a condition of every backup.
-- Bases are taken for each keyspace apart. A trade whose parts lie over ten minutes apart, across the oldest of them, is taken for one whose first part changed nothing.
+- A part that changes nothing has no record. So if clocks differ, a trade can be kept while a write is undone that only such a part had read. A backup has the same limit.

@@ -3,6 +3,7 @@
 //! **The rule: a change is acknowledged only once its file is durable.** So the recorder keeps nothing else, and may
 //! be stopped at any moment, or run twice.
 
+use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::time::Duration;
 
@@ -90,17 +91,47 @@ impl<'a> Recorder<'a> {
         Ok(now_ms.saturating_sub(feed.lag().await?.as_millis() as u64))
     }
 
-    /// Takes a backup, unless the location has a complete one that the trail goes on from.
-    /// Otherwise deletes the hours from before both the newest such backup and the time to `keep`.
+    /// Takes a backup of all that is followed into the location, unless that has a complete cut which the trails go on from.
+    /// Otherwise deletes the hours from before both the newest such cut and the time to `keep`.
     /// Returns what it took, and what it deleted.
     pub async fn keep_up(&self, keep: Duration) -> Result<(Vec<Backup>, Vec<Place>)> {
-        let edition = self.admin.edition(self.keyspace).await?;
-        let suits = |it: &Manifest| it.address() == edition && it.started_ms <= unix_ms();
-        let Some(Backup { manifest, .. }) = self.trail.base(suits).await? else {
-            let keyspaces = [self.keyspace.to_owned()].into();
-            return Ok((crate::take(self.admin, &keyspaces, self.root, false).await?, Vec::new()));
+        let (mut editions, mut trails) = (BTreeMap::new(), Vec::new());
+        for trail in self.root.children().await?.iter().filter_map(Trail::at) {
+            if trail.keyspace() == self.keyspace && trail.cluster_id() == self.trail.cluster_id()
+                || self.is_followed(&trail).await?
+            {
+                editions
+                    .insert(trail.keyspace().into(), self.admin.edition(trail.keyspace()).await?);
+                trails.push(trail);
+            }
+        }
+        let suits = |it: &Manifest| {
+            editions.get(&it.keyspace).is_some_and(|edition| it.address() == edition)
+                && it.started_ms <= unix_ms()
         };
-        let kept_ms = unix_ms().saturating_sub(keep.as_millis() as u64);
-        Ok((Vec::new(), self.trail.prune(manifest.started_ms.min(kept_ms)).await?))
+        if let Some(bases) = Trail::bases(&Vec::from_iter(&trails), suits).await? {
+            let kept_ms = unix_ms().saturating_sub(keep.as_millis() as u64);
+            let first_ms = bases.iter().map(|it| it.manifest.started_ms).fold(kept_ms, u64::min);
+            return Ok((Vec::new(), self.trail.prune(first_ms).await?));
+        }
+        let take = async |keyspaces| crate::take(self.admin, &keyspaces, self.root, false).await;
+        match take(editions.keys().cloned().collect()).await {
+            // Another keyspace's trouble must not leave this one with no backup.
+            Err(_) if trails.len() > 1 && self.trail.base(suits).await?.is_none() => {
+                take([self.keyspace.to_owned()].into()).await
+            }
+            taken => taken,
+        }
+        .map(|taken| (taken, Vec::new()))
+    }
+
+    /// Whether it is of this cluster, and its keyspace still keeps changes for it.
+    async fn is_followed(&self, trail: &Trail) -> Result<bool> {
+        let label = trail.label().await?.filter(|it| it.since_ms.is_some());
+        let Some(label) = label.filter(|_| trail.cluster_id() == self.trail.cluster_id()) else {
+            return Ok(false);
+        };
+        let feed = self.admin.newest_keyspace(trail.keyspace()).await?.and_then(|it| it.feed);
+        Ok(feed.is_some_and(|it| it.groups.contains(&label.group)))
     }
 }

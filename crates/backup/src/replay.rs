@@ -12,6 +12,7 @@ use edgeward_client::RequestId;
 use edgeward_client::api::FeedRecord;
 use edgeward_client::api::edit::Kind;
 use edgeward_client::api::feed_record::Event;
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::image::{Expiry, Held, Image, Moment, Partner, Trades};
 
@@ -83,11 +84,10 @@ impl Track {
     }
 
     /// Adds a later part of a trade, whose keys nothing has changed meanwhile. The image keeps its version.
-    /// `sums` are the partition's before and after that part. The first is `None` if it is the image's own.
-    pub(crate) fn graft(&mut self, part: &FeedRecord, sums: (Option<u64>, u64)) {
+    pub(crate) fn graft(&mut self, part: &FeedRecord) {
         let own = self.whole.sum.or(self.base.moment.trades.as_ref().map(|it| it.sum)).unwrap_or(0);
         self.whole.edit(part);
-        self.whole.sum = Some(own.wrapping_add(sums.1.wrapping_sub(sums.0.unwrap_or(own))));
+        self.whole.sum = Some(own.wrapping_add(share_in_sum(part)));
     }
 
     pub(crate) fn add(&mut self, record: FeedRecord) {
@@ -262,9 +262,18 @@ fn expiry_of(record: &FeedRecord) -> Option<Expiry> {
     Expiry::new(record.expires_at_ms, record.provisional_ttl_ms)
 }
 
+/// What a change adds to the sum of its partition's trades, as a node counts it.
+pub(crate) fn share_in_sum(record: &FeedRecord) -> u64 {
+    // Unlike a request's ID, it is no UUID of any version.
+    let id = u128::from_str_radix(&record.trade_id.replace('-', ""), 16).ok();
+    id.filter(|_| !record.partners.is_empty()).map_or(0, |it| xxh3_64(&it.to_le_bytes()))
+}
+
 /// Whether it needs no earlier state.
-fn begins_afresh(record: &FeedRecord) -> bool {
-    record.was_empty || record.event() == Event::State && record.start.is_empty()
+pub(crate) fn begins_afresh(record: &FeedRecord) -> bool {
+    record.was_empty
+        || record.event() == Event::State && record.start.is_empty()
+        || record.edits.iter().any(|it| it.kind() == Kind::PartitionDeleted)
 }
 
 /// Or each key would keep the whole file that it came in.

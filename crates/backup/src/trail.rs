@@ -86,19 +86,37 @@ impl Trail {
 
     /// The newest complete backup beside it that it is meant to go on from, and that `suits`.
     pub(crate) async fn base(&self, suits: impl Fn(&Manifest) -> bool) -> Result<Option<Backup>> {
-        let since_ms = self.label().await?.and_then(|it| it.since_ms).unwrap_or(u64::MAX);
-        let is_base = |it: &Manifest| {
-            (it.keyspace == self.keyspace() && it.cluster_id.as_deref() == Some(self.cluster_id()))
+        Ok(Self::bases(&[self], suits).await?.and_then(|mut it| it.pop()))
+    }
+
+    /// The same for each of the trails of one location, in their order and all of one cut.
+    pub(crate) async fn bases(
+        trails: &[&Self],
+        suits: impl Fn(&Manifest) -> bool,
+    ) -> Result<Option<Vec<Backup>>> {
+        let (Some(first), mut starts_ms) = (trails.first(), Vec::new()) else { return Ok(None) };
+        for trail in trails {
+            starts_ms.push(trail.label().await?.and_then(|it| it.since_ms).unwrap_or(u64::MAX));
+        }
+        let is_base = |at: usize, it: &Manifest| {
+            let (keyspace, cluster_id) = trails[at].names();
+            (it.keyspace == keyspace && it.cluster_id.as_deref() == Some(cluster_id))
                 && (it.salvaged.is_none() && it.missing.is_empty())
-                && (it.started_ms >= since_ms && suits(it))
+                && (it.started_ms >= starts_ms[at] && suits(it))
         };
         // Their names have their times.
-        for place in self.place.siblings().await?.into_iter().rev() {
-            if place.file_name().starts_with(self.keyspace())
+        for place in first.place.siblings().await?.into_iter().rev() {
+            if place.file_name().starts_with(first.keyspace())
                 && let Ok(Some(backup)) = Backup::find(place).await
-                && is_base(&backup.manifest)
+                && is_base(0, &backup.manifest)
             {
-                return Ok(Some(backup));
+                let mut cut =
+                    if trails.len() > 1 { backup.rest_of_cut().await.0 } else { Vec::new() };
+                cut.push(backup);
+                let take = |at| cut.extract_if(.., |it| is_base(at, &it.manifest)).next();
+                if let Some(bases) = (0..trails.len()).map(take).collect() {
+                    return Ok(Some(bases));
+                }
             }
         }
         Ok(None)

@@ -71,6 +71,8 @@ pub struct Record {
     pub author: Option<Author>,
     /// Whether it is a write, or a change of settings, that found no keys.
     pub was_empty: bool,
+    /// How many versions the partition made while this part of a trade held its keys. The part has read none of them.
+    pub held_for: u64,
     /// The partition's, just afterwards. A gap has none.
     pub settings: Settings,
     /// Among the keys that it has.
@@ -119,13 +121,15 @@ pub(crate) enum Kind {
 impl Kind {
     pub(crate) fn of(record: &[u8]) -> Option<Self> {
         [Self::Change, Self::Restored, Self::Replaced, Self::Settings]
-            .get(usize::from(*record.first()? & !WAS_EMPTY))
+            .get(usize::from(*record.first()? & !(WAS_EMPTY | WAS_HELD)))
             .copied()
     }
 }
 
 /// A bit beside the [`Kind`].
 const WAS_EMPTY: u8 = 0x80;
+/// Likewise. [`Record::held_for`] follows it.
+const WAS_HELD: u8 = 0x40;
 
 pub(crate) const ABSENT: u8 = 0;
 /// Has the value after it, as a string.
@@ -144,6 +148,7 @@ pub(crate) struct SettingsView<'a>(
 pub(crate) struct Head<'a> {
     pub(crate) kind: Kind,
     pub(crate) was_empty: bool,
+    pub(crate) held_for: u64,
     pub(crate) time_ms: u64,
     pub(crate) settings: SettingsView<'a>,
     pub(crate) author: &'a [u8],
@@ -158,6 +163,10 @@ impl Head<'_> {
         let strings = [pin, self.author, self.old_values, self.provisional];
         let mut head = Vec::with_capacity(32 + strings.iter().map(|it| it.len()).sum::<usize>());
         head.push(self.kind as u8 | if self.was_empty { WAS_EMPTY } else { 0 });
+        if self.held_for > 0 {
+            head[0] |= WAS_HELD;
+            head.number(self.held_for);
+        }
         head.number(self.time_ms);
         Deadline::seal(deadline, &mut head);
         head.number(trades_sum);
@@ -197,8 +206,8 @@ impl Stretch {
     /// In order. `None` if they are malformed.
     pub fn records(self) -> Option<Vec<Record>> {
         let bare = |point, event| {
-            let (time_ms, author, was_empty, settings, provisional) = Default::default();
-            Record { point, time_ms, author, was_empty, settings, provisional, event }
+            let (time_ms, author, was_empty, held_for, settings, provisional) = Default::default();
+            Record { point, time_ms, author, was_empty, held_for, settings, provisional, event }
         };
         let mut records =
             Vec::from_iter(self.gap.map(|(after, through)| bare(through, Event::Gap(after))));
@@ -217,6 +226,7 @@ impl Stretch {
 
 fn decode_record(point: Point, bytes: &[u8]) -> Option<Record> {
     let (kind, mut rest) = (Kind::of(bytes)?, Cursor(&bytes[1..]));
+    let held_for = if bytes[0] & WAS_HELD == 0 { 0 } else { rest.number()? };
     let (time_ms, deadline, sum) = (rest.number()?, Deadline::open(&mut rest)?, rest.number()?);
     let settings = SettingsView(deadline, rest.string()?, sum).into();
     let author = Author::decode(rest.string()?);
@@ -240,5 +250,5 @@ fn decode_record(point: Point, bytes: &[u8]) -> Option<Record> {
         Kind::Settings => Event::Settings,
     };
     let was_empty = bytes[0] & WAS_EMPTY != 0;
-    Some(Record { point, time_ms, author, was_empty, settings, provisional, event })
+    Some(Record { point, time_ms, author, was_empty, held_for, settings, provisional, event })
 }

@@ -20,13 +20,14 @@ pub(crate) struct Journal {
     groups: SmallVec<[(GroupId, Position); 1]>,
     last: Point,
     pub(crate) records: History<Point>,
-    /// Who sent the parts that trades hold here. Their commits come from nobody.
-    holders: Vec<(RequestId, Vec<u8>)>,
+    /// Who sent the parts that trades hold here, and at which version. Their commits come from nobody.
+    holders: Vec<(RequestId, Vec<u8>, Version)>,
     /// Of the change that the present command is making. All are empty between commands.
     author: SmallVec<[u8; 48]>,
     old_values: Vec<u8>,
     provisional: Vec<u8>,
     found_no_keys: bool,
+    held_for: u64,
 }
 
 impl Journal {
@@ -64,7 +65,7 @@ impl Journal {
 
     fn new(records: History<Point>, last: Point) -> Self {
         let (groups, holders, author, old_values, provisional) = Default::default();
-        let (revision, has_old_values, found_no_keys) = Default::default();
+        let (revision, has_old_values, found_no_keys, held_for) = Default::default();
         Self {
             revision,
             has_old_values,
@@ -76,6 +77,7 @@ impl Journal {
             old_values,
             provisional,
             found_no_keys,
+            held_for,
         }
     }
 
@@ -124,8 +126,16 @@ impl Journal {
     pub(crate) fn end_write(&mut self, id: RequestId, is_held: impl Fn(RequestId) -> bool) {
         let author = std::mem::take(&mut self.author);
         self.found_no_keys = false;
-        self.holders.retain(|it| it.0 != id && is_held(it.0));
-        self.holders.extend(is_held(id).then(|| (id, author.into_vec())));
+        self.holders.retain(|it| is_held(it.0));
+        if is_held(id) && self.holders.iter().all(|it| it.0 != id) {
+            self.holders.push((id, author.into_vec(), self.last.version));
+        }
+    }
+
+    /// The next record is this attempt's part.
+    pub(crate) fn push_trade(&mut self, attempt: RequestId) {
+        let held = self.holders.iter().find(|it| it.0 == attempt);
+        self.held_for = held.map_or(0, |(.., since)| self.last.version.0.saturating_sub(since.0));
     }
 
     /// For each put and each deleted key of the next record, in order.
@@ -162,7 +172,9 @@ impl Journal {
         };
         let (author, old_values) = (&self.author, &std::mem::take(&mut self.old_values));
         let provisional = &std::mem::take(&mut self.provisional);
-        let head = Head { kind, was_empty, time_ms, settings, author, old_values, provisional };
+        let held_for = std::mem::take(&mut self.held_for);
+        let head =
+            Head { kind, was_empty, held_for, time_ms, settings, author, old_values, provisional };
         self.last = match kind {
             Kind::Settings => Point { version, step: self.last.step + 1 },
             _ => version.into(),

@@ -3008,7 +3008,9 @@ type FeedRecord struct {
 	// Among the edits or the items.
 	ProvisionalKeys []*FeedRecord_Provisional `protobuf:"bytes,20,rep,name=provisional_keys,json=provisionalKeys,proto3" json:"provisional_keys,omitempty"`
 	// For backups: a hash of all the trades that have changed the partition. Absent if it is the last record's.
-	TradesSum     *uint64 `protobuf:"varint,21,opt,name=trades_sum,json=tradesSum,proto3,oneof" json:"trades_sum,omitempty"`
+	TradesSum *uint64 `protobuf:"varint,21,opt,name=trades_sum,json=tradesSum,proto3,oneof" json:"trades_sum,omitempty"`
+	// For backups: how many versions the partition made while this part of a trade held its keys.
+	HeldFor       uint64 `protobuf:"varint,22,opt,name=held_for,json=heldFor,proto3" json:"held_for,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3186,6 +3188,13 @@ func (x *FeedRecord) GetProvisionalKeys() []*FeedRecord_Provisional {
 func (x *FeedRecord) GetTradesSum() uint64 {
 	if x != nil && x.TradesSum != nil {
 		return *x.TradesSum
+	}
+	return 0
+}
+
+func (x *FeedRecord) GetHeldFor() uint64 {
+	if x != nil {
+		return x.HeldFor
 	}
 	return 0
 }
@@ -5976,7 +5985,7 @@ const file_edgeward_v1_edgeward_proto_rawDesc = "" +
 	"\x06lag_ms\x18\x06 \x01(\x04R\x05lagMs\x12)\n" +
 	"\x10waiting_editions\x18\a \x03(\x04R\x0fwaitingEditionsB\t\n" +
 	"\a_leaderB\x15\n" +
-	"\x13_waiting_partitions\"\xaf\b\n" +
+	"\x13_waiting_partitions\"\xca\b\n" +
 	"\n" +
 	"FeedRecord\x123\n" +
 	"\x05event\x18\x01 \x01(\x0e2\x1d.edgeward.v1.FeedRecord.EventR\x05event\x12\x1c\n" +
@@ -6002,7 +6011,8 @@ const file_edgeward_v1_edgeward_proto_rawDesc = "" +
 	"\x06pinned\x18\x13 \x01(\tH\x03R\x06pinned\x88\x01\x01\x12N\n" +
 	"\x10provisional_keys\x18\x14 \x03(\v2#.edgeward.v1.FeedRecord.ProvisionalR\x0fprovisionalKeys\x12\"\n" +
 	"\n" +
-	"trades_sum\x18\x15 \x01(\x04H\x04R\ttradesSum\x88\x01\x01\x1a6\n" +
+	"trades_sum\x18\x15 \x01(\x04H\x04R\ttradesSum\x88\x01\x01\x12\x19\n" +
+	"\bheld_for\x18\x16 \x01(\x04R\aheldFor\x1a6\n" +
 	"\vProvisional\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x15\n" +
 	"\x06ttl_ms\x18\x02 \x01(\x04R\x05ttlMs\x1aC\n" +

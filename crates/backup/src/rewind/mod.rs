@@ -3,6 +3,8 @@
 //! **The rule: a partition is taken to be as it was only if something shows that no earlier change is missing:** its next
 //! record, or else its version now. Silence shows nothing. Any other is a risk, which the operator must accept.
 //!
+//! All keyspaces begin from the backups of one cut, which have no half of a trade, so what is older need not be read.
+//!
 //! It asks every partition for its version, and reads the trails twice: for `moment` to choose, and then to `replay` what that chose.
 
 mod moment;
@@ -34,7 +36,7 @@ use crate::replay::Track;
 use crate::restore::restore_from;
 use crate::source::{Source, has_ended};
 use crate::supply::{About, Cut, Supply};
-use crate::{Admin, Backup, Place, Restored, Target, Trail};
+use crate::{Admin, Backup, Manifest, Place, Restored, Target, Trail};
 
 /// For how long it waits for a recorder to save what the partitions had when they were asked.
 const RECORDER_TIME: Duration = Duration::from_secs(10);
@@ -96,11 +98,9 @@ impl Rewind {
         for past in &mut keyspaces {
             past.ask(admin, target, &mut moment).await?;
         }
-        // One keyspace's backup may have a part of a trade that another's trail has later.
-        let since_ms = keyspaces.iter().map(|it| it.base.manifest.started_ms).min().unwrap_or(0);
         for past in &mut keyspaces {
             past.await_recorder(admin).await?;
-            past.survey(since_ms, target, &mut moment, &progress).await?;
+            past.survey(target, &mut moment, &progress).await?;
         }
         let is_wanted = |it: &Name| {
             target.wants(&it.partition) && keyspaces.iter().any(|past| past.name == it.keyspace)
@@ -155,13 +155,14 @@ async fn choose(
     let has_named = trails.first().is_some_and(|it| it.keyspace() == named);
     ensure!(has_named, "{root} has no continuous backup of {named}");
     let (mut keyspaces, mut absent) = (Vec::new(), Vec::new());
+    let is_early = |it: &Manifest| it.finished_ms <= as_of_ms;
     for trail in trails {
         let name = Arc::<str>::from(trail.keyspace());
         let is_ours = admin.cluster_id("local").await.is_ok_and(|it| it == trail.cluster_id());
         if *name != *named && is_ours && admin.newest_keyspace(&name).await?.is_none() {
             continue;
         }
-        let Some(base) = trail.base(|it| it.finished_ms <= as_of_ms).await? else {
+        let Some(base) = trail.base(is_early).await? else {
             let time = timestamp(as_of_ms);
             let why = format!(
                 "{root} has no backup of {name} from before {time} that its recorder goes on from"
@@ -172,6 +173,15 @@ async fn choose(
         };
         let (changed, zones, doubts, later_trades) = Default::default();
         keyspaces.push(Past { name, as_of_ms, trail, base, changed, zones, doubts, later_trades });
+    }
+    if keyspaces.len() > 1 {
+        match Trail::bases(&Vec::from_iter(keyspaces.iter().map(|it| &it.trail)), is_early).await? {
+            Some(bases) => keyspaces.iter_mut().zip(bases).for_each(|(it, base)| it.base = base),
+            None => absent.push(format!(
+                "{root} has no backup of all its followed keyspaces together from before {}",
+                timestamp(as_of_ms)
+            )),
+        }
     }
     Ok((keyspaces, absent))
 }
@@ -248,14 +258,14 @@ impl Past {
 
     async fn survey(
         &self,
-        since_ms: u64,
         target: &Target,
         moment: &mut Moment,
         progress: impl Fn(u64, u64),
     ) -> Result<()> {
         let saved = |image: &Image| {
             if target.wants(&image.name) {
-                moment.course_mut(&self.name_of(&image.name)).base = image.version;
+                let sum = image.moment.trades.as_ref().map_or(0, |it| it.sum);
+                moment.course_mut(&self.name_of(&image.name)).begin_at(image.version, sum);
             }
         };
         self.base.verify_each(saved).await?;
@@ -267,7 +277,7 @@ impl Past {
             }
             self.is_own(&it, target).then(|| moment.note(&self.name, file_ms, &it));
         };
-        self.trail.visit(since_ms..u64::MAX, progress, note).await?;
+        self.trail.visit(self.base.manifest.started_ms..u64::MAX, progress, note).await?;
         ensure!(
             replaced_ms > self.as_of_ms,
             "a whole restore replaced {} at {}, and no backup was taken between that and {}",
@@ -364,7 +374,7 @@ impl Replay {
 
     fn add(&mut self, course: &Course, record: &FeedRecord) {
         let name = || course.name.partition.clone();
-        if record.event() == Event::Change && course.graft(record.version).is_some() {
+        if record.event() == Event::Change && course.grafts(record.version) {
             self.tracks.entry(name()).or_default();
             self.grafts.entry(name()).or_default().insert(record.version, record.clone());
         } else if course.has_changed() && course.takes(record) {
@@ -377,9 +387,7 @@ impl Replay {
         let (name, mut track) = self.tracks.remove_entry(&course.name.partition)?;
         let is_empty = track.is_empty();
         let grafts = self.grafts.remove(&name).unwrap_or_default();
-        for (version, part) in grafts {
-            track.graft(&part, course.graft(version).expect("that is why it was kept"));
-        }
+        grafts.values().for_each(|part| track.graft(part));
         Some((track.finish(name, "", &BTreeMap::new()), is_empty))
     }
 }

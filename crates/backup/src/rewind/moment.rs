@@ -1,14 +1,15 @@
 //! Chooses what each partition has at a moment, from what trails tell. It does no I/O.
 //!
-//! **The rule: a partition has its records up to a limit, and a trade that is within any limit is in all its partitions.**
+//! **The rule: a partition has its records up to a limit. A trade that is within any limit is in all its partitions, each
+//! with all that it had when its part took its keys.** Where records that would show this are lacking, there is a doubt.
 //!
 //! Each limit begins at the partition's first record from after the moment. A trade's parts apply at different times, but a
 //! late one has held its keys since before any applied. So it is *grafted*: its edits are added, without the records between.
-//! In a line, trades *ahead* of it share those keys. They held theirs even sooner, and are grafted too. Anything else can have
-//! changed them only if the leaders' clocks differ. The trade's other partitions are then *lowered* to before it, and take
-//! no grafts. Limits only fall, so that ends. No clock decides whether a trade is whole.
+//! In a line, trades *ahead* of it share those keys. They held theirs even sooner, and are grafted too. Only if the leaders'
+//! clocks differ can a part have taken its keys beyond its limit, and so have read what is undone. The trade's other partitions
+//! are then *lowered* to before it. Limits only fall, so that ends. No clock decides whether a trade is whole.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use edgeward_client::api::FeedRecord;
@@ -18,7 +19,7 @@ use edgeward_client::api::feed_record::{Event, Partner};
 use crate::clock::timestamp;
 use crate::cut::Name;
 use crate::loader::hash;
-use crate::replay::copy;
+use crate::replay::{begins_afresh, copy, share_in_sum};
 
 /// A version and a step.
 type Point = (u64, u64);
@@ -36,7 +37,7 @@ pub(super) struct Moment {
 pub(super) struct Course {
     pub(super) name: Name,
     /// The version in its backup.
-    pub(super) base: u64,
+    base: u64,
     /// Its version now, if it has been asked and has changed since its generation began.
     pub(super) live: Option<u64>,
     limit: Option<(Point, Edge)>,
@@ -48,11 +49,10 @@ pub(super) struct Course {
     lost: u64,
     /// The versions that records have made, as ranges from the first to the last.
     versions: BTreeMap<u64, u64>,
-    /// The first late version that is no trade and changes each key, by its hash, and the first that changes all.
-    first_touch: HashMap<u64, u64>,
+    /// The first late version that changes all keys.
     first_wipe: Option<u64>,
-    /// Those that late records have.
-    sums: BTreeMap<u64, u64>,
+    /// The sums of its trades before and after its backup, and each later version that tells them.
+    sums: BTreeMap<u64, (Option<u64>, u64)>,
     grafts: BTreeSet<u64>,
 }
 
@@ -77,9 +77,11 @@ struct Trade {
 struct Part {
     partition: usize,
     version: u64,
+    /// The version at which it took its keys.
+    since: u64,
     time_ms: u64,
     file_ms: u64,
-    /// Their hashes, if it is late.
+    /// The hashes of those that it changes.
     keys: Vec<u64>,
 }
 
@@ -127,6 +129,7 @@ impl Moment {
         if matches!(record.event(), Event::Change | Event::Restored | Event::Replaced) {
             course.note_version(*version);
         }
+        course.note_sum(record);
         if !is_late {
             self.last_file_ms = self.last_file_ms.max(file_ms);
         }
@@ -140,10 +143,11 @@ impl Moment {
         let partners = Vec::from_iter(record.partners.iter().map(|it| self.number(&name(it))));
         let trade = self.trades.entry(record.trade_id.clone()).or_default();
         if trade.parts.iter().all(|it| it.partition != partition) {
-            let keys = record.edits.iter().filter(|_| is_late).map(|it| hash(&it.key)).collect();
+            let keys = record.edits.iter().map(|it| hash(&it.key)).collect();
             trade.parts.push(Part {
                 partition,
                 version: *version,
+                since: version.saturating_sub(record.held_for + 1),
                 time_ms: *time_ms,
                 file_ms,
                 keys,
@@ -155,11 +159,17 @@ impl Moment {
     /// Lowers and grafts. Returns the trades that may still not be whole among the partitions that are `wanted`.
     pub(super) fn settle(&mut self, is_wanted: impl Fn(&Name) -> bool) -> Vec<String> {
         let (kept, mut doubts) = (self.lower(), Vec::new());
-        for ((id, Trade { partitions, parts }), _) in self.trades.iter().zip(kept).filter(|it| it.1)
-        {
+        let unread = Vec::from_iter(self.courses.iter().map(Course::has_unread_trades));
+        for ((id, Trade { partitions, parts }), is_kept) in self.trades.iter().zip(kept) {
             for number in partitions {
                 let course = &mut self.courses[*number];
-                let is_whole = match parts.iter().find(|it| it.partition == *number) {
+                let part = parts.iter().find(|it| it.partition == *number);
+                if !is_kept {
+                    let doubt = || format!("{} may keep its part of the trade {id}", course.name);
+                    doubts.extend((part.is_none() && unread[*number]).then(doubt));
+                    continue;
+                }
+                let is_whole = match part {
                     Some(part) if course.is_within(part.version) => true,
                     Some(part)
                         if course.reaches(part.version) && !course.stands_in_way_of(part) =>
@@ -176,6 +186,14 @@ impl Moment {
                 );
             }
         }
+        // No record at all may be left of a trade.
+        let unread = Vec::from_iter(self.courses.iter().zip(unread).filter(|it| it.1));
+        for course in self.courses.iter().filter(|it| is_wanted(&it.name)) {
+            let other = unread.iter().map(|it| &it.0.name).find(|it| **it != course.name);
+            doubts.extend(other.filter(|_| !course.is_known_until_now()).map(|other| {
+                format!("{} may lack its part of a trade that {other} has", course.name)
+            }));
+        }
         doubts
     }
 
@@ -185,12 +203,12 @@ impl Moment {
         let mut touches = Vec::new();
         for (number, Trade { parts, .. }) in trades.iter().enumerate() {
             for it in parts {
-                touches
-                    .extend(it.keys.iter().map(|key| ((it.partition, *key), it.version, number)));
+                let touch = |key: &u64| ((it.partition, *key), it.version, number, it.since);
+                touches.extend(it.keys.iter().map(touch));
             }
         }
         touches.sort_unstable();
-        let pairs = touches.windows(2).filter(|it| it[0].0 == it[1].0);
+        let pairs = touches.windows(2).filter(|it| it[0].0 == it[1].0 && it[0].1 > it[1].3);
         let behind = BTreeSet::from_iter(pairs.map(|it| (it[0].2, it[1].2)));
         let ahead = behind.iter().map(|(first, second)| (*second, *first)).collect();
         loop {
@@ -253,7 +271,7 @@ fn spread(mut marks: Vec<bool>, edges: &BTreeSet<(usize, usize)>) -> Vec<bool> {
 impl Course {
     fn new(name: Name) -> Self {
         let (base, live, limit, is_restored, early, lost) = Default::default();
-        let (versions, first_touch, first_wipe, sums, grafts) = Default::default();
+        let (versions, first_wipe, sums, grafts) = Default::default();
         Self {
             name,
             base,
@@ -263,11 +281,37 @@ impl Course {
             early,
             lost,
             versions,
-            first_touch,
             first_wipe,
             sums,
             grafts,
         }
+    }
+
+    /// What its backup has. Call it before any record is noted.
+    pub(super) fn begin_at(&mut self, version: u64, sum: u64) {
+        self.base = version;
+        self.sums.insert(version, (Some(0), sum));
+    }
+
+    fn note_sum(&mut self, record: &FeedRecord) {
+        let Some(sum) = record.trades_sum.filter(|_| record.version > self.base) else { return };
+        if record.event() == Event::Change {
+            // An old transfer's share is not known.
+            let is_known = begins_afresh(record) || !record.partners.is_empty();
+            let before = is_known.then(|| sum.wrapping_sub(share_in_sum(record)));
+            self.sums.insert(record.version, (before, sum));
+        } else {
+            self.sums.entry(record.version).or_insert((Some(sum), sum));
+        }
+    }
+
+    /// Whether it has, within its limit, some trade that is neither in its backup nor among its records.
+    fn has_unread_trades(&self) -> bool {
+        let (mut within, mut last) = (self.sums.iter().take_while(|it| self.is_within(*it.0)), 0);
+        within.any(|(_, (before, after))| {
+            let last = std::mem::replace(&mut last, *after);
+            before.is_some_and(|it| it != last)
+        })
     }
 
     fn note_late(&mut self, record: &FeedRecord) {
@@ -282,16 +326,11 @@ impl Course {
             return;
         }
         self.is_restored |= event == Event::Restored;
-        for edit in record.edits.iter().filter(|_| record.partners.is_empty()) {
-            let first = self.first_touch.entry(hash(&edit.key)).or_insert(version);
-            *first = version.min(*first);
-        }
         if event != Event::Change
             || record.edits.iter().any(|it| it.kind() == Kind::PartitionDeleted)
         {
             self.first_wipe = self.first_wipe.into_iter().chain([version]).min();
         }
-        self.sums.extend(record.trades_sum.map(|sum| (version, sum)));
     }
 
     fn is_within(&self, version: u64) -> bool {
@@ -318,15 +357,9 @@ impl Course {
         version < self.first_undone() || range.is_some_and(|(_, last)| *last >= version)
     }
 
-    /// Whether a change between the limit and this part, other than a late trade, may have touched its keys. It knows those of late changes only.
+    /// Whether the part may have read a change that is beyond the limit.
     fn stands_in_way_of(&self, part: &Part) -> bool {
-        !self.is_within(part.version)
-            && (self.early >= Some(self.first_undone())
-                || self.first_wipe.is_some_and(|it| it < part.version)
-                || part
-                    .keys
-                    .iter()
-                    .any(|key| self.first_touch.get(key).is_some_and(|it| *it < part.version)))
+        !self.is_within(part.since)
     }
 
     /// Whether a part that was under way at the moment would be among its records. No hold outlasts a wipe.
@@ -347,10 +380,8 @@ impl Course {
             && Some(record.version) <= self.early
     }
 
-    /// If it grafts this version: the sums of its trades before and after that. The first is `None` if it is the limit's.
-    pub(super) fn graft(&self, version: u64) -> Option<(Option<u64>, u64)> {
-        let before = self.sums.range(..version).next_back().map(|(_, sum)| *sum);
-        Some((before, *self.sums.get(self.grafts.get(&version)?)?))
+    pub(super) fn grafts(&self, version: u64) -> bool {
+        self.grafts.contains(&version)
     }
 
     /// Whether the records that it takes are known to be all, if they lead to this version.

@@ -1,14 +1,15 @@
 //! Random histories of trades that hold keys and apply late, by leaders whose clocks differ.
 
-use std::collections::BTreeSet;
-
-use edgeward_client::api::Edit;
+use edgeward_client::RequestId;
+use edgeward_client::api::edit::Kind;
 use edgeward_client::api::feed_record::Partner;
+use edgeward_client::api::{Edit, Item};
 use rand::rngs::SmallRng;
 use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
 
 use super::*;
+use crate::replay::share_in_sum;
 
 const PARTITIONS: usize = 4;
 const KEYS: usize = 3;
@@ -28,7 +29,19 @@ struct World {
     parts: Vec<(u16, (usize, usize), usize)>,
     /// When each operation first applied, and how many keys it changes.
     operations: BTreeMap<u16, (u64, usize)>,
+    /// The version at which each trade took its keys in a partition.
+    holds: BTreeMap<(u16, usize), u64>,
+    /// Each trade with an operation that one of its conditions has read.
+    reads: Vec<(u16, u16)>,
     records: Vec<FeedRecord>,
+}
+
+fn trade_id(id: u16) -> String {
+    RequestId(id.into()).to_string()
+}
+
+fn trade_of(record: &FeedRecord) -> Option<u16> {
+    u16::from_str_radix(&record.trade_id.replace('-', ""), 16).ok()
 }
 
 fn name(partition: usize) -> Name {
@@ -48,6 +61,8 @@ impl World {
                 0 if are_free => it.apply((id, one, None), now, 1),
                 1 if are_free && one.0 != other.0 => {
                     let changes_both = random.random_ratio(4, 5);
+                    let changed = &places[..=usize::from(changes_both)];
+                    changed.iter().for_each(|place| it.hold(id, *place));
                     it.apply((id, one, Some(other.0)), now, 1 + usize::from(changes_both));
                     it.held[other.0][other.1] = changes_both;
                     it.parts.extend(changes_both.then_some((id, other, one.0)));
@@ -66,6 +81,13 @@ impl World {
         it
     }
 
+    /// Its condition reads the next key.
+    fn hold(&mut self, id: u16, (partition, key): (usize, usize)) {
+        self.holds.insert((id, partition), self.versions[partition].0);
+        let read = self.keys[partition][(key + 1) % KEYS].last();
+        self.reads.extend(read.map(|it| (id, *it)));
+    }
+
     fn apply(
         &mut self,
         (id, (partition, key), partner): (u16, (usize, usize), Option<usize>),
@@ -76,21 +98,25 @@ impl World {
         self.held[partition][key] = false;
         self.keys[partition][key].push(id);
         let (version, sum) = &mut self.versions[partition];
-        (*version, *sum) = (*version + 1, *sum + partner.map_or(0, |_| u64::from(id)));
+        let held_for = self.holds.get(&(id, partition)).map_or(0, |since| *version - since);
+        *version += 1;
         let value = self.keys[partition][key].iter().flat_map(|it| it.to_be_bytes()).collect();
         let partner =
             partner.map(|it| Partner { keyspace: "local".into(), partition: name(it).partition });
-        self.records.push(FeedRecord {
+        let mut record = FeedRecord {
+            held_for,
             partition: name(partition).partition,
             version: *version,
             time_ms: now + self.skews[partition],
             was_empty: *version == 1,
-            trade_id: partner.as_ref().map_or(String::new(), |_| id.to_string()),
-            trades_sum: (partner.is_some() || *version == 1).then_some(*sum),
+            trade_id: partner.as_ref().map_or(String::new(), |_| trade_id(id)),
             partners: partner.into_iter().collect(),
             edits: vec![Edit { key: vec![key as u8].into(), value, ..Edit::default() }],
             ..FeedRecord::default()
-        });
+        };
+        *sum = sum.wrapping_add(share_in_sum(&record));
+        record.trades_sum = (!record.partners.is_empty() || *version == 1).then_some(*sum);
+        self.records.push(record);
     }
 
     /// How many keys have each operation at that time, unless it has doubts.
@@ -100,8 +126,8 @@ impl World {
             .for_each(|it| moment.course_mut(&name(it)).live = Some(self.versions[it].0));
         records.iter().for_each(|it| moment.note(&"local".into(), 2 * TICKS, it));
         let (mut is_sure, mut counts) = (moment.settle(|_| true).is_empty(), BTreeMap::new());
-        let trades = BTreeSet::from_iter(
-            self.records.iter().filter_map(|it| it.trade_id.parse::<u16>().ok()),
+        let trades = BTreeMap::from_iter(
+            self.records.iter().filter_map(|it| Some((trade_of(it)?, share_in_sum(it)))),
         );
         for course in moment.courses() {
             let own = records.iter().filter(|it| it.partition == course.name.partition);
@@ -110,8 +136,8 @@ impl World {
             is_sure &= course.is_complete(image.version, is_empty);
             let ids = image.keys.iter().flat_map(|(_, held)| held.value.chunks(2));
             let ids = Vec::from_iter(ids.map(|it| u16::from_be_bytes([it[0], it[1]])));
-            let sum: u64 =
-                ids.iter().filter(|it| trades.contains(it)).map(|it| u64::from(*it)).sum();
+            let sum =
+                ids.iter().filter_map(|it| trades.get(it).copied()).fold(0, u64::wrapping_add);
             assert!(!is_sure || image.moment.trades.unwrap_or_default().sum == sum);
             ids.into_iter().for_each(|id| *counts.entry(id).or_default() += 1);
         }
@@ -144,7 +170,7 @@ fn with_one_clock_it_has_exactly_what_was_decided_by_then() {
 }
 
 #[test]
-fn whatever_the_clocks_every_trade_is_whole() {
+fn whatever_the_clocks_every_trade_is_whole_and_has_what_it_read() {
     let mut lowered = 0;
     for seed in 0..1000 {
         let random = &mut SmallRng::seed_from_u64(seed);
@@ -156,10 +182,12 @@ fn whatever_the_clocks_every_trade_is_whole() {
                 "seed {seed}: {id}"
             );
         }
+        for (trade, read) in &world.reads {
+            let is_kept = |id| counts.contains_key(id);
+            assert!(is_kept(read) || !is_kept(trade), "seed {seed}: {trade} has read {read}");
+        }
         let early = world.records.iter().filter(|it| it.time_ms <= time_ms);
-        lowered += usize::from(
-            early.filter_map(|it| it.trade_id.parse().ok()).any(|id| !counts.contains_key(&id)),
-        );
+        lowered += usize::from(early.filter_map(trade_of).any(|id| !counts.contains_key(&id)));
     }
     assert!(lowered > 50, "{lowered}");
 }
@@ -186,6 +214,7 @@ fn whatever_a_trail_lacks_it_is_right_or_it_has_doubts() {
 #[test]
 fn a_trade_in_a_line_brings_those_ahead_of_it_and_undoes_no_earlier_write() {
     let (mut world, shop) = (World::default(), (0, 0));
+    (1..=3).for_each(|id| world.hold(id, shop));
     // The second in the line is decided first, and its buyer writes again. The third is decided too late.
     world.apply((2, (2, 0), Some(0)), 10, 2);
     world.apply((4, (2, 1), None), 11, 1);
@@ -194,4 +223,41 @@ fn a_trade_in_a_line_brings_those_ahead_of_it_and_undoes_no_earlier_write() {
     }
     (1..=3).for_each(|id| world.apply((id, shop, Some(id.into())), 30, 2));
     assert_eq!(world.rewind(&world.records, 20), Some([(1, 2), (2, 2), (4, 1)].into()));
+}
+
+#[test]
+fn a_part_that_a_gap_has_swallowed_is_not_taken_for_one_that_changed_nothing() {
+    let mut world = World::default();
+    world.hold(1, (1, 0));
+    world.apply((1, (0, 0), Some(1)), 10, 2);
+    world.apply((2, (0, 1), None), 11, 1);
+    world.apply((3, (1, 1), None), 25, 1);
+    world.apply((1, (1, 0), Some(0)), 30, 2);
+    assert_eq!(world.rewind(&world.records, 20), Some([(1, 2), (2, 1)].into()));
+    let item = |it: &FeedRecord| Item {
+        key: it.edits[0].key.clone(),
+        value: it.edits[0].value.clone(),
+        ..Item::default()
+    };
+    let state = FeedRecord {
+        event: Event::State.into(),
+        partition: name(0).partition,
+        version: 2,
+        items: world.records[..2].iter().map(item).collect(),
+        trades_sum: Some(world.versions[0].1),
+        ..FeedRecord::default()
+    };
+    let mut records = [&[state], &world.records[1..]].concat();
+    assert_eq!(world.rewind(&records, 20), None);
+    records.pop();
+    assert_eq!(world.rewind(&records, 20), None, "even if no part has a record");
+}
+
+#[test]
+fn a_partition_that_was_deleted_before_its_backup_could_have_it_is_no_doubt() {
+    let mut world = World::default();
+    (1..=3).for_each(|id| world.apply((id, (0, 0), None), u64::from(id) * 10, 1));
+    world.records[1].edits = vec![Edit { kind: Kind::PartitionDeleted.into(), ..Edit::default() }];
+    world.records[2].was_empty = true;
+    assert_eq!(world.rewind(&world.records[1..], 25), Some([].into()));
 }

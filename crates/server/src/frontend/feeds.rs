@@ -109,6 +109,7 @@ fn record(record: Record, party: &Party, may_read: impl Fn(&str) -> bool) -> api
         version: version.0,
         time_ms,
         was_empty,
+        held_for: record.held_for,
         step,
         expires_at_ms,
         provisional_ttl_ms,
@@ -133,7 +134,11 @@ fn record(record: Record, party: &Party, may_read: impl Fn(&str) -> bool) -> api
                     false
                 }
                 Edit::ExpiryBefore { .. } | Edit::ErasedAt(_) => false,
-                Edit::Put { .. } | Edit::Deleted { .. } | Edit::PartitionDeleted { .. } => true,
+                Edit::PartitionDeleted { .. } => {
+                    it.trades_sum = Some(trades_sum);
+                    true
+                }
+                Edit::Put { .. } | Edit::Deleted { .. } => true,
             });
             it.edits = answers::change(Change { version, edits }).edits;
             for (edit, old) in it.edits.iter_mut().zip(old_values) {

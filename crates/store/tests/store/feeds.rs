@@ -213,3 +213,15 @@ fn a_write_that_has_the_terms_in_its_own_entry_is_fed_with_no_other() {
     assert!(matches!(replica.state.apply(&entry, &mut replica.pages), Ok(Some(Ok(_)))));
     assert!(matches!(replica.consume(FAST)[..], [(1, Event::Change { .. })]));
 }
+
+#[test]
+fn a_trades_part_tells_how_many_versions_passed_while_it_held_its_keys() {
+    let mut replica = Replica::fed();
+    let attempt = replica.hold(add("gold", 1));
+    replica.act([put("a", "1")]);
+    replica.prepare_as(attempt, add("gold", 1)).expect("it is a repeat");
+    replica.act([put("b", "1")]);
+    replica.end(attempt, TradeStep::Commit);
+    replica.act([put("c", "1")]);
+    assert_eq!(Vec::from_iter(replica.peek(FAST).0.iter().map(|it| it.held_for)), [0, 0, 2, 0]);
+}

@@ -799,6 +799,7 @@ namespace Edgeward.Wire
         public string Pinned => _pinned.Field == 19 ? _pinned.Text() : (string)null;
         public T[] ReadProvisionalKeys<T>(Func<ProtoReader, T> read) => _allFields.ReadAll(20, read);
         public long? TradesSum => _tradesSum.Field == 21 ? _tradesSum.Integer : (long?)null;
+        public long HeldFor => _heldFor.Integer;
         private readonly ProtoReader _event;
         private readonly ProtoReader _partition;
         private readonly ProtoReader _edition;
@@ -816,6 +817,7 @@ namespace Edgeward.Wire
         private readonly ProtoReader _provisionalTtlMs;
         private readonly ProtoReader _pinned;
         private readonly ProtoReader _tradesSum;
+        private readonly ProtoReader _heldFor;
         private readonly ProtoReader _allFields;
         public FeedRecordMessage(ProtoReader from) : this()
         {
@@ -841,6 +843,7 @@ namespace Edgeward.Wire
                     case 18: _provisionalTtlMs = from; break;
                     case 19: _pinned = from; break;
                     case 21: _tradesSum = from; break;
+                    case 22: _heldFor = from; break;
                 }
             }
         }

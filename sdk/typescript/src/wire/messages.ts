@@ -1031,10 +1031,11 @@ export interface FeedRecord {
   pinned: string | undefined;
   provisionalKeys: FeedRecordProvisional[];
   tradesSum: number | undefined;
+  heldFor: number;
 }
 
 export function readFeedRecord(from: Reader): FeedRecord {
-  const it: FeedRecord = { event: 0, partition: "", edition: 0, version: 0n, timeMs: 0, subject: "", requestId: "", tradeId: "", partners: [], edits: [], after: 0n, start: "", end: undefined, items: [], wasEmpty: false, step: 0, expiresAtMs: undefined, provisionalTtlMs: undefined, pinned: undefined, provisionalKeys: [], tradesSum: undefined };
+  const it: FeedRecord = { event: 0, partition: "", edition: 0, version: 0n, timeMs: 0, subject: "", requestId: "", tradeId: "", partners: [], edits: [], after: 0n, start: "", end: undefined, items: [], wasEmpty: false, step: 0, expiresAtMs: undefined, provisionalTtlMs: undefined, pinned: undefined, provisionalKeys: [], tradesSum: undefined, heldFor: 0 };
   for (let field; (field = from.next());) {
     if (field === 1) it.event = from.uint();
     else if (field === 2) it.partition = from.text();
@@ -1057,6 +1058,7 @@ export function readFeedRecord(from: Reader): FeedRecord {
     else if (field === 19) it.pinned = from.text();
     else if (field === 20) it.provisionalKeys.push(from.message(readFeedRecordProvisional));
     else if (field === 21) it.tradesSum = from.uint();
+    else if (field === 22) it.heldFor = from.uint();
   }
   return it;
 }

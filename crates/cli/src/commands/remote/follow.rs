@@ -11,6 +11,7 @@ use futures_util::future::join_all;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
+use tokio::sync::Mutex;
 use tokio::time::{sleep, timeout};
 
 use super::pacing::Pacing;
@@ -52,16 +53,33 @@ impl Follow {
             (Place::open(&self.to)?, Registry::with_prefix("edgeward_trail"));
         let keyspaces = BTreeSet::from_iter(&self.keyspaces).into_iter();
         let jobs = Vec::from_iter(keyspaces.map(|it| Job::new(it, &mut registry)));
+        // One backup serves them all, so all groups come before it, and only one job at a time may take it.
+        let turn = &Mutex::new(());
+        let join = async |job: &Job<'_>| {
+            let admin = self.pacing.connect_quietly(options).await?;
+            Recorder::start(&admin, &root, job.keyspace).await.map(drop)
+        };
         let persist = async |job: &Job<'_>| loop {
-            let Err(error) = self.attempt(job, &root, options).await;
+            let Err(error) = self.attempt((job, turn), &root, options).await;
             job.fail("follow", &error);
             sleep(RETRY_AFTER).await;
         };
-        let work = async { drop::<Vec<()>>(join_all(jobs.iter().map(persist)).await) };
+        let work = async {
+            if jobs.len() > 1 {
+                // Each job tries again, and reports a failure.
+                join_all(jobs.iter().map(join)).await;
+            }
+            drop::<Vec<()>>(join_all(jobs.iter().map(persist)).await);
+        };
         serve_metrics(self.metrics, registry, work).await.map(|()| true)
     }
 
-    async fn attempt(&self, job: &Job<'_>, root: &Place, options: &Options) -> Result<Infallible> {
+    async fn attempt(
+        &self,
+        (job, turn): (&Job<'_>, &Mutex<()>),
+        root: &Place,
+        options: &Options,
+    ) -> Result<Infallible> {
         let admin = self.pacing.connect_quietly(options).await?;
         let recorder = Recorder::start(&admin, root, job.keyspace).await?;
         let (group, place) = recorder.describe();
@@ -77,7 +95,8 @@ impl Follow {
         let keep_up = async {
             loop {
                 let next_edition = recorder.next_edition();
-                match recorder.keep_up(self.keep).await {
+                let kept = async { (turn.lock().await, recorder.keep_up(self.keep).await).1 };
+                match kept.await {
                     Ok((taken, deleted)) => {
                         taken.iter().for_each(|Backup { place, .. }| eprintln!("Took {place}"));
                         deleted.iter().for_each(|place| eprintln!("Deleted {place}"));

@@ -1,12 +1,16 @@
 //! `edgeward history`, and restores as of a moment.
 
+use std::fs;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::Duration;
 
 use edgeward_backup::{timestamp, unix_ms};
+use edgeward_client::api::FeedResponse;
 use edgeward_client::{Partition, Transaction};
 use futures_util::future::join_all;
+use prost::Message;
 use serde_json::Value as Json;
 use tokio::time::sleep;
 
@@ -37,6 +41,27 @@ impl TestCluster {
             .into_iter()
             .map(Result::unwrap)
             .collect()
+    }
+
+    /// Makes the trades in the trail of `local` look as if their parts had applied only now.
+    fn put_off_recorded_trades(&self) {
+        const HEAD: usize = b"edgeward trail 1\n".len();
+        let list = |it: PathBuf| it.read_dir().into_iter().flatten().map(|it| it.unwrap().path());
+        let is_trail = |it: &PathBuf| {
+            let name = it.file_name().unwrap().to_string_lossy();
+            name.starts_with("local-") && name.ends_with("-followed")
+        };
+        for file in
+            list(self.folder().join("backups")).filter(is_trail).flat_map(list).flat_map(list)
+        {
+            let bytes = fs::read(&file).unwrap();
+            let mut all = FeedResponse::decode(&bytes[HEAD + blake3::OUT_LEN..]).unwrap();
+            let trades = all.records.iter_mut().filter(|it| !it.partners.is_empty());
+            trades.for_each(|it| it.time_ms = unix_ms());
+            let body = all.encode_to_vec();
+            fs::write(file, [&bytes[..HEAD], blake3::hash(&body).as_bytes(), &body].concat())
+                .unwrap();
+        }
     }
 }
 
@@ -198,4 +223,35 @@ async fn a_rewind_takes_no_silence_for_proof_and_goes_on_after_a_whole_restore()
     cluster.run(&format!("restore backups --as-of {afterwards} --into copy"));
     assert_eq!(number(&ada.client().partition("copy", "ada"), "gold").await, 4);
     assert_eq!(number(&ada, "gold").await, 5);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_trade_stays_whole_although_one_keyspaces_trail_begins_between_its_parts() {
+    let cluster = TestCluster::running(3, &[]);
+    let client = cluster.client_at("z1-s0").await;
+    let (ada, bank) = (client.partition("local", "ada"), client.partition("regional", "bank"));
+    let (recorder, first) = cluster.follow_all(&["local"]);
+    let add = |delta| Transaction::new().add("gold", delta);
+    client.trade([(&ada, add(3)), (&bank, add(-3))]).await.unwrap();
+    cluster.until_followed();
+    drop(recorder);
+    let (_recorder, _) = cluster.follow_all(&["local", "regional"]);
+    let has_bank = || cluster.backups("complete").iter().any(|it| it.contains("regional-"));
+    until("the bank is backed up", has_bank);
+    let (moment, other) = (quiet_moment().await, client.partition("local", "bob"));
+    cluster.put_off_recorded_trades();
+    let rewind = |time| format!("restore backups --as-of {time} --overwrite --delete-others");
+    // The bank's part of the second has no record, and the sum of its trades shows that none is missing.
+    client.trade([(&other, add(1)), (&bank, add(-1))]).await.unwrap();
+    let later = quiet_moment().await;
+    client.trade([(&other, add(1)), (&bank, Transaction::new().get("gold"))]).await.unwrap();
+    cluster.run(&format!("{} --dry-run", rewind(&later)));
+    cluster.run(&rewind(&moment));
+    assert_eq!((number(&ada, "gold").await, number(&bank, "gold").await), (3, -3));
+
+    let others = cluster.backups("complete").into_iter().filter(|it| *it != first);
+    let oldest = others.filter(|it| it.contains("local-")).min().unwrap();
+    fs::remove_dir_all(cluster.folder().join(&oldest)).unwrap();
+    let risks = cluster.risks(&format!("{} --label again", rewind(&moment)));
+    assert!(risks.iter().any(|it| it.contains("followed keyspaces together")), "{risks:?}");
 }
