@@ -92,7 +92,7 @@ func sameValues(a, b *record.Snapshot) bool {
 func (d *Director) decided(call *pb.Call) (attempt *record.Attempt) {
 	load.Eventually(func() bool {
 		attempt = load.Pick(d.RNG, d.Load.Nodes).Streamed(call)
-		return attempt.Succeeded() || attempt.Reply.GetError().GetReason() > pb.Reason_REASON_NOT_PLACED
+		return attempt.Succeeded() || attempt.Reply.GetError().GetReason() > pb.Reason_REASON_CONTENDED
 	})
 	return attempt
 }

@@ -56,7 +56,8 @@ func encodeTransact(buffer []byte, p Partition, id RequestID, t Transaction) ([]
 	return appendTransact(buffer, callTransact, p, id, t)
 }
 
-func encodeTrade(buffer []byte, id RequestID, parts []Part) (_ []byte, err error) {
+// The decider is negative unless the caller has chosen one.
+func encodeTrade(buffer []byte, id RequestID, parts []Part, decider int) (_ []byte, err error) {
 	buffer, start := beginMessage(buffer, callTrade)
 	buffer, steps := appendBytes(buffer, 1, id), len(parts)
 	for _, part := range parts {
@@ -64,6 +65,9 @@ func encodeTrade(buffer []byte, id RequestID, parts []Part) (_ []byte, err error
 		if buffer, err = appendTransact(buffer, 2, part.Partition, "", part.Transaction); err != nil {
 			return nil, err
 		}
+	}
+	if decider >= 0 {
+		buffer = appendVarint(buffer, 3, uint64(decider))
 	}
 	return endMessage(buffer, start), checkSteps(steps)
 }

@@ -61,6 +61,7 @@ const (
 	ErrUnreachable         = Reason(pb.Reason_REASON_UNREACHABLE)
 	ErrTooManyConnections  = Reason(pb.Reason_REASON_TOO_MANY_CONNECTIONS)
 	ErrNotPlaced           = Reason(pb.Reason_REASON_NOT_PLACED)
+	ErrContended           = Reason(pb.Reason_REASON_CONTENDED)
 	ErrBadToken            = Reason(pb.Reason_REASON_BAD_TOKEN)
 	ErrTokenExpired        = Reason(pb.Reason_REASON_TOKEN_EXPIRED)
 	ErrTokenRevoked        = Reason(pb.Reason_REASON_TOKEN_REVOKED)

@@ -39,8 +39,9 @@ type Result struct {
 type WriteOption func(*writeSettings)
 
 type writeSettings struct {
-	id   RequestID
-	zone string
+	id      RequestID
+	zone    string
+	decider *Partition
 }
 
 // WithRequestID uses id instead of a fresh one, such as to repeat a write whose outcome is unknown.

@@ -21,9 +21,8 @@ impl Reason {
     pub fn fate(self) -> Fate {
         match (self, self.code()) {
             (Self::Unspecified | Self::TimedOut | Self::RequestIdExpired, _) => Fate::Unknown,
-            (Self::RequestIdFromFuture, _) | (_, Code::Unavailable | Code::ResourceExhausted) => {
-                Fate::Retry
-            }
+            (Self::RequestIdFromFuture | Self::Contended, _)
+            | (_, Code::Unavailable | Code::ResourceExhausted) => Fate::Retry,
             _ => Fate::Refused,
         }
     }
@@ -55,7 +54,7 @@ impl Reason {
             | Self::ResultsFull
             | Self::NotAnInteger => Code::FailedPrecondition,
             Self::NoSuchRoute => Code::Unimplemented,
-            Self::Overtaken => Code::Aborted,
+            Self::Overtaken | Self::Contended => Code::Aborted,
             Self::Malformed
             | Self::BadName
             | Self::EmptyKey

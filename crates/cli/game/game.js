@@ -4,8 +4,8 @@ if(typeof s=="string")return s;try{return Ks.decode(s)}catch{return Array.from(s
 "")}}function yt(s){if(typeof s!="string")return s;if(!mt.test(s))return gt.encode(s);let e=s.split(mt);return Uint8Array.
 from(e.flatMap((t,n)=>n%2?t.charCodeAt(0)-wt:[...gt.encode(t)]))}var $=new Uint8Array;var P={equal:0,not_equal:1,less:2,less_or_equal:3,greater:4,greater_or_equal:5},C={change:0,gap:1,restored:2,replaced:3,
 state:4,settings:5},Mt={unknown:0,retry:1,refused:2},ie={put:0,deleted:1,partition_deleted:2},B={unspecified:0,overloaded:1,
-not_serving:2,unavailable:3,timed_out:4,too_many_watches:5,unreachable:6,too_many_connections:7,not_placed:8,bad_token:10,
-token_expired:11,token_revoked:12,forbidden:13,no_such_keyspace:20,no_such_partition:21,no_such_site:22,no_such_route:23,
+not_serving:2,unavailable:3,timed_out:4,too_many_watches:5,unreachable:6,too_many_connections:7,not_placed:8,contended:9,
+bad_token:10,token_expired:11,token_revoked:12,forbidden:13,no_such_keyspace:20,no_such_partition:21,no_such_site:22,no_such_route:23,
 keyspace_exists:24,cannot_place:25,overtaken:26,pinned:27,catalog_full:28,unsafe_change:29,no_such_group:56,malformed:30,
 bad_name:31,empty_key:32,key_too_large:33,value_too_large:34,too_many_steps:35,transaction_too_large:36,request_too_large:37,
 partition_full:38,not_an_integer:39,overflow:40,results_full:41,bad_request_id:50,request_id_reused:51,request_id_from_future:52,
@@ -36,48 +36,48 @@ s.bytes(2,e.partition),"site"in e&&s.text(3,e.site),s.uint(4,e.moveId),s}functio
 bytes(2,e.partition),s.bytes(3,e.start),s.optionalBytes(4,e.end),s.bytes(5,e.prefix),s.uint32(6,e.maxAgeMs),s.uint64(7,e.
 atLeast),s}function on(s,e){s.text(1,e.keyspace),s.bytes(2,e.prefix),s.bytes(3,e.requestId),s.text(4,e.zone),s.uint(5,e.
 lifetimeMs);for(let t of e.actions??[])s.message(6,()=>vt(s,t));return s}function an(s,e){s.bytes(1,e.requestId);for(let t of e.
-parts??[])s.message(2,()=>_t(s,t));return s}function cn(s,e){return s.text(1,e.keyspace),s.text(2,e.group),s.uint(3,e.consumer),
-s.uint32(4,e.node),s.bytes(5,e.receipt),s.uint32(6,e.leaseMs),s}function dn(s,e){return s.bytes(1,e.key),s.uint(2,e.compare),
-"exists"in e&&s.bool(3,e.exists),"version"in e&&s.uint64(4,e.version),"value"in e&&s.bytes(5,e.value),"integer"in e&&s.sint64(
-6,e.integer),s}function vt(s,e){return"put"in e&&s.message(1,()=>un(s,e.put)),"delete"in e&&s.message(2,()=>hn(s,e.delete)),
-"add"in e&&s.message(3,()=>fn(s,e.add)),"get"in e&&s.message(4,()=>ln(s,e.get)),"max"in e&&s.message(5,()=>pn(s,e.max)),
-"deleteRange"in e&&s.message(6,()=>gn(s,e.deleteRange)),s}function un(s,e){return s.bytes(1,e.key),s.bytes(2,e.value),s.
-uint(3,e.ttlMs),s}function hn(s,e){return s.bytes(1,e.key),s}function fn(s,e){return s.bytes(1,e.key),s.sint64(2,e.delta),
-s}function ln(s,e){return s.bytes(1,e.key),s}function pn(s,e){return s.bytes(1,e.key),s.sint64(2,e.value),s}function gn(s,e){
-return s.bytes(1,e.start),s.optionalBytes(2,e.end),s.bytes(3,e.prefix),s.uint32(4,e.limit),s}function bt(s){let e={replies:[],
-catalogVersion:0,avoid:!1,pong:!1,callLimit:0,maxWaitMs:0,slow:!1,receiving:!1,minTimeMs:0,destinationLimit:0,down:[],part:$,
-lastPart:$,error:void 0};for(let t;t=s.next();)t===1?e.replies.push(s.message(mn)):t===2?e.catalogVersion=s.uint():t===3?
-e.avoid=s.bool():t===4?e.pong=s.bool():t===5?e.callLimit=s.uint():t===6?e.maxWaitMs=s.uint():t===7?e.slow=s.bool():t===8?
-e.receiving=s.bool():t===9?e.minTimeMs=s.uint():t===10?e.destinationLimit=s.uint():t===11?s.packed(()=>e.down.push(s.uint())):
-t===13?e.part=s.bytes():t===14?e.lastPart=s.bytes():t===15&&(e.error=s.message(Be));return e}function At(s){let e={keyspace:"",
-partition:"",key:"",value:$,version:0n,sourceKeyspace:"",sourceKey:""};for(let t;t=s.next();)t===1?e.keyspace=s.text():t===
-2?e.partition=s.text():t===3?e.key=s.text():t===4?e.value=s.bytes():t===5?e.version=s.uint64():t===6?e.sourceKeyspace=s.
-text():t===7&&(e.sourceKey=s.text());return e}function mn(s){let e={tag:0,error:void 0,get:void 0,write:void 0,scan:void 0,
-outcome:void 0,watch:void 0,location:void 0,count:void 0,issued:void 0,feed:void 0,trace:[],successor:void 0,more:!1};for(let t;t=
-s.next();)t===1?e.tag=s.uint():t===2?e.error=s.message(Be):t===3?e.get=s.message(wn):t===4?e.write=s.message(Ue):t===5?e.
-scan=s.message(yn):t===6?e.outcome=s.message(xn):t===7?e.watch=s.message(Mn):t===8?e.location=s.message(Sn):t===12?e.count=
-s.message(En):t===9?e.issued=s.message(kn):t===13?e.feed=s.message(_n):t===15?e.trace.push(s.message(vn)):t===14?e.successor=
-s.uint():t===16&&(e.more=s.bool());return e}function Be(s){let e={reason:0,fate:0,message:"",leader:void 0,requestId:"",
-retryAfterMs:0};for(let t;t=s.next();)t===1?e.reason=s.uint():t===2?e.fate=s.uint():t===3?e.message=s.text():t===4?e.leader=
-s.uint():t===5?e.requestId=s.text():t===6&&(e.retryAfterMs=s.uint());return e}function wn(s){let e={version:0n,leader:void 0,
-item:void 0,ageMs:void 0};for(let t;t=s.next();)t===1?e.version=s.uint64():t===2?e.leader=s.uint():t===3?e.item=s.message(
-oe):t===4&&(e.ageMs=s.uint());return e}function Ue(s){let e={version:0n,leader:void 0,applied:!1,failedCondition:void 0,
-results:[]};for(let t;t=s.next();)t===1?e.version=s.uint64():t===2?e.leader=s.uint():t===5?e.applied=s.bool():t===3?e.failedCondition=
-s.uint():t===4&&e.results.push(s.message(bn));return e}function yn(s){let e={version:0n,leader:void 0,items:[],next:void 0,
-ageMs:void 0};for(let t;t=s.next();)t===1?e.version=s.uint64():t===2?e.leader=s.uint():t===3?e.items.push(s.message(oe)):
-t===4?e.next=s.text():t===5&&(e.ageMs=s.uint());return e}function xn(s){let e={version:0n,leader:void 0,written:void 0,rejected:void 0};
-for(let t;t=s.next();)t===1?e.version=s.uint64():t===2?e.leader=s.uint():t===3?e.written=s.message(Ue):t===4&&(e.rejected=
-s.message(Be));return e}function Mn(s){let e={through:0n,leader:void 0,changes:[]};for(let t;t=s.next();)t===1?e.through=
-s.uint64():t===2?e.leader=s.uint():t===3&&e.changes.push(s.message(An));return e}function Sn(s){let e={version:0n,leader:0,
-site:"",zone:"",bytes:0,ballot:void 0,liveIntents:[],electionZones:[],whole:!1,pinned:void 0,moves:[],resultBytes:0};for(let t;t=
-s.next();)t===1?e.version=s.uint64():t===2?e.leader=s.uint():t===3?e.site=s.text():t===4?e.zone=s.text():t===5?e.bytes=s.
-uint():t===6?e.ballot=s.message(Tt):t===7?e.liveIntents.push(s.message(Tn)):t===8?e.electionZones.push(s.text()):t===9?e.
-whole=s.bool():t===10?e.pinned=s.text():t===11?e.moves.push(s.message(Rn)):t===12&&(e.resultBytes=s.uint());return e}function En(s){
-let e={version:0n,leader:void 0,count:0,ageMs:void 0};for(let t;t=s.next();)t===1?e.version=s.uint64():t===2?e.leader=s.
-uint():t===3?e.count=s.uint():t===4&&(e.ageMs=s.uint());return e}function kn(s){let e={partition:"",endsAtMs:0,write:void 0};
-for(let t;t=s.next();)t===1?e.partition=s.text():t===2?e.endsAtMs=s.uint():t===3&&(e.write=s.message(Ue));return e}function _n(s){
-let e={records:[],leader:void 0,receipt:$,waitingPartitions:void 0,keptBytes:0,lagMs:0,waitingEditions:[]};for(let t;t=s.
-next();)t===1?e.records.push(s.message(In)):t===2?e.leader=s.uint():t===3?e.receipt=s.bytes():t===4?e.waitingPartitions=
+parts??[])s.message(2,()=>_t(s,t));return s.uint32(3,e.decider),s}function cn(s,e){return s.text(1,e.keyspace),s.text(2,
+e.group),s.uint(3,e.consumer),s.uint32(4,e.node),s.bytes(5,e.receipt),s.uint32(6,e.leaseMs),s}function dn(s,e){return s.
+bytes(1,e.key),s.uint(2,e.compare),"exists"in e&&s.bool(3,e.exists),"version"in e&&s.uint64(4,e.version),"value"in e&&s.
+bytes(5,e.value),"integer"in e&&s.sint64(6,e.integer),s}function vt(s,e){return"put"in e&&s.message(1,()=>un(s,e.put)),"\
+delete"in e&&s.message(2,()=>hn(s,e.delete)),"add"in e&&s.message(3,()=>fn(s,e.add)),"get"in e&&s.message(4,()=>ln(s,e.get)),
+"max"in e&&s.message(5,()=>pn(s,e.max)),"deleteRange"in e&&s.message(6,()=>gn(s,e.deleteRange)),s}function un(s,e){return s.
+bytes(1,e.key),s.bytes(2,e.value),s.uint(3,e.ttlMs),s}function hn(s,e){return s.bytes(1,e.key),s}function fn(s,e){return s.
+bytes(1,e.key),s.sint64(2,e.delta),s}function ln(s,e){return s.bytes(1,e.key),s}function pn(s,e){return s.bytes(1,e.key),
+s.sint64(2,e.value),s}function gn(s,e){return s.bytes(1,e.start),s.optionalBytes(2,e.end),s.bytes(3,e.prefix),s.uint32(4,
+e.limit),s}function bt(s){let e={replies:[],catalogVersion:0,avoid:!1,pong:!1,callLimit:0,maxWaitMs:0,slow:!1,receiving:!1,
+minTimeMs:0,destinationLimit:0,down:[],part:$,lastPart:$,error:void 0};for(let t;t=s.next();)t===1?e.replies.push(s.message(
+mn)):t===2?e.catalogVersion=s.uint():t===3?e.avoid=s.bool():t===4?e.pong=s.bool():t===5?e.callLimit=s.uint():t===6?e.maxWaitMs=
+s.uint():t===7?e.slow=s.bool():t===8?e.receiving=s.bool():t===9?e.minTimeMs=s.uint():t===10?e.destinationLimit=s.uint():
+t===11?s.packed(()=>e.down.push(s.uint())):t===13?e.part=s.bytes():t===14?e.lastPart=s.bytes():t===15&&(e.error=s.message(
+Be));return e}function At(s){let e={keyspace:"",partition:"",key:"",value:$,version:0n,sourceKeyspace:"",sourceKey:""};for(let t;t=
+s.next();)t===1?e.keyspace=s.text():t===2?e.partition=s.text():t===3?e.key=s.text():t===4?e.value=s.bytes():t===5?e.version=
+s.uint64():t===6?e.sourceKeyspace=s.text():t===7&&(e.sourceKey=s.text());return e}function mn(s){let e={tag:0,error:void 0,
+get:void 0,write:void 0,scan:void 0,outcome:void 0,watch:void 0,location:void 0,count:void 0,issued:void 0,feed:void 0,trace:[],
+successor:void 0,more:!1};for(let t;t=s.next();)t===1?e.tag=s.uint():t===2?e.error=s.message(Be):t===3?e.get=s.message(wn):
+t===4?e.write=s.message(Ue):t===5?e.scan=s.message(yn):t===6?e.outcome=s.message(xn):t===7?e.watch=s.message(Mn):t===8?e.
+location=s.message(Sn):t===12?e.count=s.message(En):t===9?e.issued=s.message(kn):t===13?e.feed=s.message(_n):t===15?e.trace.
+push(s.message(vn)):t===14?e.successor=s.uint():t===16&&(e.more=s.bool());return e}function Be(s){let e={reason:0,fate:0,
+message:"",leader:void 0,requestId:"",retryAfterMs:0};for(let t;t=s.next();)t===1?e.reason=s.uint():t===2?e.fate=s.uint():
+t===3?e.message=s.text():t===4?e.leader=s.uint():t===5?e.requestId=s.text():t===6&&(e.retryAfterMs=s.uint());return e}function wn(s){
+let e={version:0n,leader:void 0,item:void 0,ageMs:void 0};for(let t;t=s.next();)t===1?e.version=s.uint64():t===2?e.leader=
+s.uint():t===3?e.item=s.message(oe):t===4&&(e.ageMs=s.uint());return e}function Ue(s){let e={version:0n,leader:void 0,applied:!1,
+failedCondition:void 0,results:[]};for(let t;t=s.next();)t===1?e.version=s.uint64():t===2?e.leader=s.uint():t===5?e.applied=
+s.bool():t===3?e.failedCondition=s.uint():t===4&&e.results.push(s.message(bn));return e}function yn(s){let e={version:0n,
+leader:void 0,items:[],next:void 0,ageMs:void 0};for(let t;t=s.next();)t===1?e.version=s.uint64():t===2?e.leader=s.uint():
+t===3?e.items.push(s.message(oe)):t===4?e.next=s.text():t===5&&(e.ageMs=s.uint());return e}function xn(s){let e={version:0n,
+leader:void 0,written:void 0,rejected:void 0};for(let t;t=s.next();)t===1?e.version=s.uint64():t===2?e.leader=s.uint():t===
+3?e.written=s.message(Ue):t===4&&(e.rejected=s.message(Be));return e}function Mn(s){let e={through:0n,leader:void 0,changes:[]};
+for(let t;t=s.next();)t===1?e.through=s.uint64():t===2?e.leader=s.uint():t===3&&e.changes.push(s.message(An));return e}function Sn(s){
+let e={version:0n,leader:0,site:"",zone:"",bytes:0,ballot:void 0,liveIntents:[],electionZones:[],whole:!1,pinned:void 0,
+moves:[],resultBytes:0};for(let t;t=s.next();)t===1?e.version=s.uint64():t===2?e.leader=s.uint():t===3?e.site=s.text():t===
+4?e.zone=s.text():t===5?e.bytes=s.uint():t===6?e.ballot=s.message(Tt):t===7?e.liveIntents.push(s.message(Tn)):t===8?e.electionZones.
+push(s.text()):t===9?e.whole=s.bool():t===10?e.pinned=s.text():t===11?e.moves.push(s.message(Rn)):t===12&&(e.resultBytes=
+s.uint());return e}function En(s){let e={version:0n,leader:void 0,count:0,ageMs:void 0};for(let t;t=s.next();)t===1?e.version=
+s.uint64():t===2?e.leader=s.uint():t===3?e.count=s.uint():t===4&&(e.ageMs=s.uint());return e}function kn(s){let e={partition:"",
+endsAtMs:0,write:void 0};for(let t;t=s.next();)t===1?e.partition=s.text():t===2?e.endsAtMs=s.uint():t===3&&(e.write=s.message(
+Ue));return e}function _n(s){let e={records:[],leader:void 0,receipt:$,waitingPartitions:void 0,keptBytes:0,lagMs:0,waitingEditions:[]};
+for(let t;t=s.next();)t===1?e.records.push(s.message(In)):t===2?e.leader=s.uint():t===3?e.receipt=s.bytes():t===4?e.waitingPartitions=
 s.uint():t===5?e.keptBytes=s.uint():t===6?e.lagMs=s.uint():t===7&&s.packed(()=>e.waitingEditions.push(s.uint()));return e}
 function vn(s){let e={stage:0,micros:0};for(let t;t=s.next();)t===1?e.stage=s.uint():t===2&&(e.micros=s.uint());return e}
 function oe(s){let e={key:"",value:$,version:0n,expiresAtMs:void 0};for(let t;t=s.next();)t===1?e.key=s.text():t===2?e.value=
@@ -91,21 +91,21 @@ for(let t;t=s.next();)t===1?e.ballot=s.message(Tt):t===2?e.dataGroups.push(s.mes
 message(xt));return e}function Rn(s){let e={unixMs:0,from:0,to:0,cause:0};for(let t;t=s.next();)t===1?e.unixMs=s.uint():
 t===2?e.from=s.uint():t===3?e.to=s.uint():t===4&&(e.cause=s.uint());return e}function In(s){let e={event:0,partition:"",
 edition:0,version:0n,timeMs:0,subject:"",requestId:"",tradeId:"",partners:[],edits:[],after:0n,start:"",end:void 0,items:[],
-wasEmpty:!1,step:0,expiresAtMs:void 0,provisionalTtlMs:void 0,pinned:void 0,provisionalKeys:[],tradesSum:void 0};for(let t;t=
-s.next();)t===1?e.event=s.uint():t===2?e.partition=s.text():t===3?e.edition=s.uint():t===4?e.version=s.uint64():t===5?e.
-timeMs=s.uint():t===6?e.subject=s.text():t===7?e.requestId=s.text():t===8?e.tradeId=s.text():t===9?e.partners.push(s.message(
-qn)):t===10?e.edits.push(s.message(Rt)):t===11?e.after=s.uint64():t===12?e.start=s.text():t===13?e.end=s.text():t===14?e.
-items.push(s.message(oe)):t===15?e.wasEmpty=s.bool():t===16?e.step=s.uint():t===17?e.expiresAtMs=s.uint():t===18?e.provisionalTtlMs=
-s.uint():t===19?e.pinned=s.text():t===20?e.provisionalKeys.push(s.message(Nn)):t===21&&(e.tradesSum=s.uint());return e}function Ln(s){
-let e={item:void 0};for(let t;t=s.next();)t===1&&(e.item=s.message(oe));return e}function Pn(s){let e={value:0n,raised:!1};
-for(let t;t=s.next();)t===1?e.value=s.sint64():t===2&&(e.raised=s.bool());return e}function Cn(s){let e={count:0,more:!1};
-for(let t;t=s.next();)t===1?e.count=s.uint():t===2&&(e.more=s.bool());return e}function Rt(s){let e={kind:0,key:"",value:$,
-expired:!1,expiresAtMs:void 0,oldValue:void 0,oldValueOmitted:void 0};for(let t;t=s.next();)t===1?e.kind=s.uint():t===2?
-e.key=s.text():t===3?e.value=s.bytes():t===4?e.expired=s.bool():t===5?e.expiresAtMs=s.uint():t===6?e.oldValue=s.bytes():
-t===7&&(e.oldValueOmitted=s.bool());return e}function xt(s){let e={nodes:[]};for(let t;t=s.next();)t===1&&s.packed(()=>e.
-nodes.push(s.uint()));return e}function qn(s){let e={keyspace:"",partition:""};for(let t;t=s.next();)t===1?e.keyspace=s.
-text():t===2&&(e.partition=s.text());return e}function Nn(s){let e={key:"",ttlMs:0};for(let t;t=s.next();)t===1?e.key=s.
-text():t===2&&(e.ttlMs=s.uint());return e}var w=class extends Error{name="EdgewardError";reason;fate;requestId;birthZone;retryAfterMs;constructor({reason:e,fate:t,
+wasEmpty:!1,step:0,expiresAtMs:void 0,provisionalTtlMs:void 0,pinned:void 0,provisionalKeys:[],tradesSum:void 0,heldFor:0};
+for(let t;t=s.next();)t===1?e.event=s.uint():t===2?e.partition=s.text():t===3?e.edition=s.uint():t===4?e.version=s.uint64():
+t===5?e.timeMs=s.uint():t===6?e.subject=s.text():t===7?e.requestId=s.text():t===8?e.tradeId=s.text():t===9?e.partners.push(
+s.message(qn)):t===10?e.edits.push(s.message(Rt)):t===11?e.after=s.uint64():t===12?e.start=s.text():t===13?e.end=s.text():
+t===14?e.items.push(s.message(oe)):t===15?e.wasEmpty=s.bool():t===16?e.step=s.uint():t===17?e.expiresAtMs=s.uint():t===18?
+e.provisionalTtlMs=s.uint():t===19?e.pinned=s.text():t===20?e.provisionalKeys.push(s.message(Nn)):t===21?e.tradesSum=s.uint():
+t===22&&(e.heldFor=s.uint());return e}function Ln(s){let e={item:void 0};for(let t;t=s.next();)t===1&&(e.item=s.message(
+oe));return e}function Pn(s){let e={value:0n,raised:!1};for(let t;t=s.next();)t===1?e.value=s.sint64():t===2&&(e.raised=
+s.bool());return e}function Cn(s){let e={count:0,more:!1};for(let t;t=s.next();)t===1?e.count=s.uint():t===2&&(e.more=s.
+bool());return e}function Rt(s){let e={kind:0,key:"",value:$,expired:!1,expiresAtMs:void 0,oldValue:void 0,oldValueOmitted:void 0};
+for(let t;t=s.next();)t===1?e.kind=s.uint():t===2?e.key=s.text():t===3?e.value=s.bytes():t===4?e.expired=s.bool():t===5?
+e.expiresAtMs=s.uint():t===6?e.oldValue=s.bytes():t===7&&(e.oldValueOmitted=s.bool());return e}function xt(s){let e={nodes:[]};
+for(let t;t=s.next();)t===1&&s.packed(()=>e.nodes.push(s.uint()));return e}function qn(s){let e={keyspace:"",partition:""};
+for(let t;t=s.next();)t===1?e.keyspace=s.text():t===2&&(e.partition=s.text());return e}function Nn(s){let e={key:"",ttlMs:0};
+for(let t;t=s.next();)t===1?e.key=s.text():t===2&&(e.ttlMs=s.uint());return e}var w=class extends Error{name="EdgewardError";reason;fate;requestId;birthZone;retryAfterMs;constructor({reason:e,fate:t,
 message:n,requestId:i,birthZone:r,retryAfterMs:o,cause:a}){super(n,a===void 0?void 0:{cause:a}),this.reason=e,this.fate=
 t,this.requestId=i,this.birthZone=r,this.retryAfterMs=o}},y=(s,e)=>({reason:s,fate:"retry",message:e}),S=(s,e)=>({reason:s,
 fate:"refused",message:e}),q=s=>({...y("aborted","the call was aborted"),cause:s.reason});function X(s,e,t){if(!(s instanceof
@@ -119,17 +119,17 @@ rward","handoff","election","sync","replication","reply"];var de=class{#e;#t=new
 get(t);if(r===void 0)return;let o=this.#s&&this.#s.at<=r?this.#s:void 0;o||(this.#i={}),this.#s={node:n,at:e},this.#n("r\
 etry",r-(o?.at??this.#e));let a=Object.values(i??{}).reduce((c,d)=>c+d,0);this.#n(i?"link":"unknown",e-r-a);for(let c of ce)
 this.#n(c,i?.[c]??0)}get trace(){return this.#s&&{node:this.#s.node,stages:this.#i}}#n(e,t){t>0&&(this.#i[e]=(this.#i[e]??
-0)+t)}};var Dn=1e3,$n=2e3,Bn=500,Un=4096,Hn=4,zn=250,He=256;function I(s,e){let t=`${s}/${e}`,n=2166136261;for(let i=0;i<t.length;i++)
-n=Math.imul(n^t.charCodeAt(i),16777619);return{keyspace:s,name:t,hash:n>>>2}}var ze=s=>y("overloaded",`n${s} had no room\
+0)+t)}};var Dn=1e3,$n=2e3,Bn=500,Un=4096,Hn=4,Fn=250,He=256;function I(s,e){let t=`${s}/${e}`,n=2166136261;for(let i=0;i<t.length;i++)
+n=Math.imul(n^t.charCodeAt(i),16777619);return{keyspace:s,name:t,hash:n>>>2}}var Fe=s=>y("overloaded",`n${s} had no room\
  for the call in time`),Lt=s=>Math.floor(s/He),ue=class{serial;kind;route;place="resting";node=-1;waitingSince;leaving;destination="";#e;#t;wasRetried=!1;#s;#i=0;#n=0;#r;constructor(e,t,n){
 this.serial=t,this.kind=n.kind,this.route=n.route,this.#s=e+n.timeoutMs,this.waitingSince=e,this.#e=n,this.#t=n.onTrace&&
 this.kind!=="watch"?new de(e):void 0}get deadline(){return this.#s}get cutoff(){return this.#s-Math.min(Bn,this.#e.timeoutMs/
 10)}get mayHedgeStall(){return this.#i<=1&&this.#e.request.length<Un}get hasError(){return this.#r!==void 0}get retryNeed(){
-if(this.kind!=="watch")return this.#i<=1?"firstRetry":"laterRetry"}get backoffMs(){return Math.min(Hn*2**this.#i,zn)}renew(e){
+if(this.kind!=="watch")return this.#i<=1?"firstRetry":"laterRetry"}get backoffMs(){return Math.min(Hn*2**this.#i,Fn)}renew(e){
 return!this.#e.isPatient||e<this.cutoff?!1:(this.#s=e+this.#e.timeoutMs,!0)}excuse(e){this.#e.isPatient&&(this.#s+=e)}hasTimeLeft(e,t){
 return this.#i>0?!0:this.#s-e>=Math.min(t,this.#e.timeoutMs*3/4)}mayHedge(e){return(this.kind==="read"||this.kind==="wri\
 te")&&e<this.cutoff}overdueAt(e){let t=e+Dn*2**(this.#i-1);return this.mayHedge(t)?t:this.deadline}beginAttempt(e,t,n){let{
-request:i,timeoutMs:r}=this.#e;e-this.waitingSince>r/2&&(this.#r??=ze(t)),this.place="sent",this.node=t,this.#i++,this.#n++,
+request:i,timeoutMs:r}=this.#e;e-this.waitingSince>r/2&&(this.#r??=Fe(t)),this.place="sent",this.node=t,this.#i++,this.#n++,
 this.#t?.onSent(e,this.#o);let o=this.deadline-e,a=Math.min($n,o/3)+2*n,c=Math.floor(Math.max(o-a,o/4,1));return{tag:this.#o,
 timeoutMs:c,request:i,isTraced:this.#t!==void 0}}onReply(e,t,{tag:n,stages:i}){return this.#t?.onReply(e,n,t,i),this.place===
 "sent"&&n===this.#o}onError(e){e.fate!=="unknown"&&this.#n--,this.#r=e}push(e){this.#e.onPush?.(e)}succeed(e){this.#a(),
@@ -137,11 +137,11 @@ this.#e.resolve(e)}fail(e){this.abandon(this.#r??e)}abandon(e){if(this.#n>0&&(th
 t")){let t=e.fate==="unknown"?"":"; an attempt may yet apply",{requestId:n}=this.#e;e={...e,fate:"unknown",message:e.message+
 t,requestId:n}}else e.fate==="unknown"&&e.reason!=="request_id_expired"&&(e={...e,fate:"retry"});this.#a(),this.#e.reject(
 new w(e))}get#o(){return this.serial*He+this.#i%He}#a(){this.place="ended";let e=this.#t?.trace;e&&queueMicrotask(()=>this.#e.
-onTrace?.(e))}};var Fe=8e3,Fn=1024,Pt=200,Gn=1e3,Kn=3;async function*Ge(s,e){let{prefix:t,signal:n}=e,{after:i}=e;for(;;){let r=i;try{for await(let{
+onTrace?.(e))}};var ze=8e3,zn=1024,Pt=200,Gn=1e3,Kn=3;async function*Ge(s,e){let{prefix:t,signal:n}=e,{after:i}=e;for(;;){let r=i;try{for await(let{
 through:o,changes:a}of jn(s,t,i,n)){let c=a.filter(({version:d})=>d>(i??-1n));(i===void 0||o>i)&&(i=o),(c.length>0||a.length===
 0)&&(yield{through:i,changes:c})}}catch(o){if(!(o instanceof w)||o.reason==="aborted")throw o;if(o.fate!=="refused")await s.
 pause(Pt,n);else if(i===r)throw o}}}async function*jn(s,e,t,n){let i=[],[r,o]=[!1,()=>{}],a=u=>(i.push(u),o()),c=()=>(r=
-!0,o()),d=s.step(e,t,{signal:n,timeoutMs:Fe,credit:Fn,onPush:a});for(d.then(c,c);!r||i.length>0;){if(n?.aborted)throw new w(
+!0,o()),d=s.step(e,t,{signal:n,timeoutMs:ze,credit:zn,onPush:a});for(d.then(c,c);!r||i.length>0;){if(n?.aborted)throw new w(
 q(n));i.length>0?yield i.shift():await new Promise(u=>o=u)}yield await d}async function Ke(s,e,t=n=>n()){let{prefix:n,signal:i,
 maxAgeMs:r,atLeast:o}=e,a=new Map,c=h=>t(()=>s.step(n,h,{signal:i})),d=h=>t(()=>s.page({...h,prefix:n},Gn,i));if(r!==void 0||
 o!==void 0){let{version:h,items:p,next:l,ageMs:g}=await d({maxAgeMs:r,atLeast:o});if(l===void 0)return{version:h,items:new Map(
@@ -189,31 +189,32 @@ var Ot=({keyspace:s,name:e},t,n={})=>x({get:{keyspace:s,partition:e,key:t,...Ye(
 ore");return{maxAgeMs:s&&Math.min(Math.floor(s),2**32-1),atLeast:e}}var $t=({keyspace:s,name:e},t)=>x({outcome:{keyspace:s,
 partition:e,requestId:t}}),Bt=({keyspace:s,name:e},t="",n,i)=>x({watch:{keyspace:s,partition:e,prefix:t,after:n,credit:i}}),
 Ut=s=>x({feed:s}),Ht=({keyspace:s,name:e},t,n,i,r)=>x({put:{keyspace:s,partition:e,requestId:t,key:n,value:i,ttlMs:le(r)}}),
-zt=({keyspace:s,name:e},t,n)=>x({delete:{keyspace:s,partition:e,requestId:t,key:n}});function Ft({keyspace:s,name:e},t,n,i){
+Ft=({keyspace:s,name:e},t,n)=>x({delete:{keyspace:s,partition:e,requestId:t,key:n}});function zt({keyspace:s,name:e},t,n,i){
 Qe(n.length+i.length);let[r,o]=[n.map(ss),i.map(Je)];return x({transact:{keyspace:s,partition:e,requestId:t,conditions:r,
-actions:o}})}function fe(s,e){let t=e.map(n=>({keyspace:n.in.keyspace,partition:n.in.name,requestId:"",conditions:(n.when??
-[]).map(ss),actions:(n.do??[]).map(Je)}));return Qe(t.reduce((n,i)=>n+1+i.conditions.length+i.actions.length,0)),x({trade:{
-requestId:s,parts:t}})}function Gt({keyspace:s,name:e},t,n,i,r){Qe(r.length);let[o,a]=[le(i),r.map(Je)];return x({issuePartition:{
-keyspace:s,prefix:e,requestId:t,zone:n,lifetimeMs:o,actions:a}})}var Kt=({keyspace:s,name:e},t)=>x({deletePartition:{keyspace:s,
-partition:e,requestId:t}}),jt=({keyspace:s,name:e},t,n)=>x({expirePartition:{keyspace:s,partition:e,requestId:t,ttlMs:le(
-n)}}),Vt=({keyspace:s,name:e},t)=>x({createPartition:{keyspace:s,partition:e,site:t}}),Wt=({keyspace:s,name:e})=>x({locate:{
-keyspace:s,partition:e}}),Xe=()=>1+Math.floor(Math.random()*2**52),Yt=({keyspace:s,name:e},t)=>x({move:{keyspace:s,partition:e,
-site:t,moveId:Xe()}}),Xt=({keyspace:s,name:e},t)=>x({pin:{keyspace:s,partition:e,site:t,moveId:Xe()}}),Zt=({keyspace:s,name:e})=>x(
-{pin:{keyspace:s,partition:e,moveId:Xe()}}),Jt=(s,e,t)=>J(n=>Et(n,{token:s,site:e,inParts:t}));function Qt(s,{tag:e,timeoutMs:t,
-request:n,isTraced:i}){s.message(St,r=>re(r,{tag:e,timeoutMs:t,trace:i||void 0}).raw(n))}var es=s=>$e(s,{ping:!0}),ts=(s,e)=>$e(
-s,{demand:e}),Ze=({start:s="",end:e,prefix:t=""})=>({start:s,end:e,prefix:t});function ss(s){let{key:e}=s;if(s.test==="e\
-xists")return{key:e,exists:s.exists};let t=ti[s.is];if(t===void 0)throw new RangeError(`${s.is} is not a comparison`);switch(s.
-test){case"version":return{key:e,compare:t,version:s.operand};case"value":return{key:e,compare:t,value:s.operand};case"i\
-nteger":return{key:e,compare:t,integer:s.operand}}}function Je(s){switch(s.kind){case"put":return{put:{key:s.key,value:s.
-value,ttlMs:le(s.ttlMs)}};case"remove":return{delete:s};case"add":return{add:s};case"get":return{get:s};case"max":return{
-max:s};case"removeRange":return{deleteRange:{limit:si(s.limit),...Ze(s)}}}}function Qe(s){if(!(s<=ei))throw new w(S("too\
-_many_steps",`${s} steps are too many`))}function le(s){if(s!==void 0){if(typeof s!="number"||s<0)throw new RangeError(`${s}\
- is not a time in milliseconds`);return Math.ceil(s)}}function si(s){if(s===void 0||typeof s=="number"&&s>=1)return s;throw new RangeError(
-`${s} is not a limit: it must be at least 1`)}var ni=2e3;async function*ns(s,e,t,{zones:n,leaseMs:i,signal:r}){if(i!==void 0&&!(i>=1))throw new RangeError("leaseMs is\
+actions:o}})}function fe(s,e,t){let n=e.map(r=>({keyspace:r.in.keyspace,partition:r.in.name,requestId:"",conditions:(r.when??
+[]).map(ss),actions:(r.do??[]).map(Je)}));if(Qe(n.reduce((r,o)=>r+1+o.conditions.length+o.actions.length,0)),!t)return x(
+{trade:{requestId:s,parts:n}});let i=e.findIndex(r=>r.in.keyspace===t.keyspace&&r.in.name===t.name);return x({trade:{requestId:s,
+parts:n,decider:i<0?e.length:i}})}function Gt({keyspace:s,name:e},t,n,i,r){Qe(r.length);let[o,a]=[le(i),r.map(Je)];return x(
+{issuePartition:{keyspace:s,prefix:e,requestId:t,zone:n,lifetimeMs:o,actions:a}})}var Kt=({keyspace:s,name:e},t)=>x({deletePartition:{
+keyspace:s,partition:e,requestId:t}}),jt=({keyspace:s,name:e},t,n)=>x({expirePartition:{keyspace:s,partition:e,requestId:t,
+ttlMs:le(n)}}),Vt=({keyspace:s,name:e},t)=>x({createPartition:{keyspace:s,partition:e,site:t}}),Wt=({keyspace:s,name:e})=>x(
+{locate:{keyspace:s,partition:e}}),Xe=()=>1+Math.floor(Math.random()*2**52),Yt=({keyspace:s,name:e},t)=>x({move:{keyspace:s,
+partition:e,site:t,moveId:Xe()}}),Xt=({keyspace:s,name:e},t)=>x({pin:{keyspace:s,partition:e,site:t,moveId:Xe()}}),Zt=({
+keyspace:s,name:e})=>x({pin:{keyspace:s,partition:e,moveId:Xe()}}),Jt=(s,e,t)=>J(n=>Et(n,{token:s,site:e,inParts:t}));function Qt(s,{
+tag:e,timeoutMs:t,request:n,isTraced:i}){s.message(St,r=>re(r,{tag:e,timeoutMs:t,trace:i||void 0}).raw(n))}var es=s=>$e(
+s,{ping:!0}),ts=(s,e)=>$e(s,{demand:e}),Ze=({start:s="",end:e,prefix:t=""})=>({start:s,end:e,prefix:t});function ss(s){let{
+key:e}=s;if(s.test==="exists")return{key:e,exists:s.exists};let t=ti[s.is];if(t===void 0)throw new RangeError(`${s.is} i\
+s not a comparison`);switch(s.test){case"version":return{key:e,compare:t,version:s.operand};case"value":return{key:e,compare:t,
+value:s.operand};case"integer":return{key:e,compare:t,integer:s.operand}}}function Je(s){switch(s.kind){case"put":return{
+put:{key:s.key,value:s.value,ttlMs:le(s.ttlMs)}};case"remove":return{delete:s};case"add":return{add:s};case"get":return{
+get:s};case"max":return{max:s};case"removeRange":return{deleteRange:{limit:si(s.limit),...Ze(s)}}}}function Qe(s){if(!(s<=
+ei))throw new w(S("too_many_steps",`${s} steps are too many`))}function le(s){if(s!==void 0){if(typeof s!="number"||s<0)
+throw new RangeError(`${s} is not a time in milliseconds`);return Math.ceil(s)}}function si(s){if(s===void 0||typeof s==
+"number"&&s>=1)return s;throw new RangeError(`${s} is not a limit: it must be at least 1`)}var ni=2e3;async function*ns(s,e,t,{zones:n,leaseMs:i,signal:r}){if(i!==void 0&&!(i>=1))throw new RangeError("leaseMs is\
  not a time");let o=new AbortController,a=r?AbortSignal.any([r,o.signal]):o.signal,c=Math.floor(Math.random()*Number.MAX_SAFE_INTEGER),
 d=new Map,u=[],f=()=>{},h=(l,g,m={})=>{let M={keyspace:e,group:t,consumer:c,node:l,receipt:d.get(l)??"",leaseMs:g};return s.
 call("watch",I(e,`~feed~${l}`),Ut(M),m)},p=l=>{if(!s.topology.nodes.has(l))return void d.delete(l);je(s,a,()=>h(l,i&&Math.
-ceil(i),{signal:a,timeoutMs:Fe})).then(m=>u.push({...m,node:l}),m=>u.push({error:m})).then(()=>f())};try{for(let l;;){if(l!==
+ceil(i),{signal:a,timeoutMs:ze})).then(m=>u.push({...m,node:l}),m=>u.push({error:m})).then(()=>f())};try{for(let l;;){if(l!==
 s.topology){l=s.topology;for(let L of ii(s,n).filter(Gs=>!d.has(Gs)))d.set(L,void 0),p(L)}for(;u.length===0;)await new Promise(
 L=>f=L);let g=u.shift();if("error"in g)throw g.error;let{node:m,records:M,receipt:R}=g;d.set(m,void 0),M.length>0&&(yield{
 records:M,ack:()=>{d.set(m,R)}}),p(m)}}finally{o.abort();let l=g=>h(g,0,{timeoutMs:ni,isPatient:!1});await Promise.allSettled(
@@ -226,15 +227,15 @@ this.#n=!0,this.set([]),this.#i()}async*[Symbol.asyncIterator](){try{for(;!this.
 t=>this.#i=t);continue}this.#s.delete(e.partition),e.error?this.#t.delete(e.partition):this.#r(e.partition,this.#t.get(e.
 partition)),yield e}}finally{this.close()}}async#r(e,{mirror:t,leaving:n}){let i=await t.next().then(({value:r})=>({partition:e,
 snapshot:r}),r=>({partition:e,error:r}));n.signal.aborted||(this.#s.set(e,i),this.#i())}};var Q=s=>({test:"exists",key:s,exists:!0}),O=s=>({test:"exists",key:s,exists:!1});function is(s,e,t){return{test:"versio\
-n",key:s,is:e,operand:t}}function z(s,e,t){return{kind:"put",key:s,value:e,ttlMs:t?.ttlMs}}var ee=s=>({kind:"remove",key:s}),rs=(s,e)=>({kind:"ad\
+n",key:s,is:e,operand:t}}function F(s,e,t){return{kind:"put",key:s,value:e,ttlMs:t?.ttlMs}}var ee=s=>({kind:"remove",key:s}),rs=(s,e)=>({kind:"ad\
 d",key:s,delta:e});function os({name:s,...e}){return J(t=>kt(t,{...e,partition:s}))}function as(s){let{partition:e,...t}=At(new H(s));return{
 ...t,name:e}}var we="~transfer/out/",ge="~transfer/in/";async function cs(s,e,t){let{id:n,source:i,destination:r,value:o}=s,a=[Q(ge+n),
-O(e)],c=await me(r.transact([ee(ge+n),z(e,o)],{...t,when:a}));return c?.applied===!1&&c.failedCondition===1?"blocked":(await me(
+O(e)],c=await me(r.transact([ee(ge+n),F(e,o)],{...t,when:a}));return c?.applied===!1&&c.failedCondition===1?"blocked":(await me(
 i.delete(we+n,t)),c?void 0:"destination_finished")}async function ds(s,e){let t=0;for await(let{id:n,record:i}of tt(s,ge,
 e)){let r=s.sibling(i);if((await me(r.get(i.key,e)))?.version===i.version)continue;let a=r.get(we+n,e).then(c=>!c);await me(
 a)&&(await s.delete(ge+n,e),t++)}return t}async function*tt(s,e,t){for await(let{key:n,value:i}of s.scan({...t,prefix:e})){
 let r;try{r=as(i)}catch{throw new w(S("malformed",`${n} in ${s} is not a transfer's record`))}yield{id:n.slice(e.length),
-record:r}}}function me(s){return s.catch(e=>U(e,"finished")?void 0:Promise.reject(e))}var F="~transfer/held/",st="~transfer/done/",oi=6e5,ai={missing:"the item is not in the source, or changed while the tra\
+record:r}}}function me(s){return s.catch(e=>U(e,"finished")?void 0:Promise.reject(e))}var z="~transfer/held/",st="~transfer/done/",oi=6e5,ai={missing:"the item is not in the source, or changed while the tra\
 nsfer began",occupied:"the destination's key is in use",not_begun:"the transfer did not begin",blocked:"the destination'\
 s key came into use: free it, or finish the transfer with another",destination_finished:"the destination has finished, a\
 nd takes no item",interrupted:"the transfer was interrupted, so finish the source's unfinished transfers"},G=class extends Error{name="\
@@ -244,16 +245,16 @@ let{keyspace:i,name:r,sourceKeyspace:o,sourceKey:a}=n;this.id=e,this.source=t,th
 keyspace,name:r}),n.key]:[this.destination,this.key]=[t,a]}async finish({as:e=this.key,...t}={}){let n=xe(t),r=await(this.
 sourceKey?this.#e(E(e),this.sourceKey,n):cs(this,e,n)).catch(nt("interrupted"));if(r)throw new G(r)}async#e(e,t,n){let i="\
 blocked";try{if((await this.#t(this.destination,e,"delivered",n)).applied)return}catch(a){if(!U(a,"finished"))throw a;await this.#t(
-this.source,t,"returned",n),i="destination_finished"}if(await this.source.get(F+this.id,n))return i;let r=await this.source.
+this.source,t,"returned",n),i="destination_finished"}if(await this.source.get(z+this.id,n))return i;let r=await this.source.
 get(st+this.id,n);if(r)return r.text==="delivered"?void 0:"destination_finished";let o="the source has neither the parce\
-l nor its receipt";throw new w({reason:"request_id_expired",fate:"unknown",message:o})}#t(e,t,n,i){let r=z(st+this.id,n,
-{ttlMs:oi}),o={when:[Q(F+this.id)],do:[ee(F+this.id),r]};return ws(this.source,o,e,gs(t,this.value),i)}};async function us(s,e,t,n){
+l nor its receipt";throw new w({reason:"request_id_expired",fate:"unknown",message:o})}#t(e,t,n,i){let r=F(st+this.id,n,
+{ttlMs:oi}),o={when:[Q(z+this.id)],do:[ee(z+this.id),r]};return ws(this.source,o,e,gs(t,this.value),i)}};async function us(s,e,t,n){
 let i=await s.get(e,n).catch(nt("not_begun"));if(!i)throw new G("missing");await ms(s,ps(i),t,gs(n.as??i.key,i.value),n)}
 async function hs(s,e,t,n){let i=s.newRequestId(),r={keyspace:t.keyspace,name:t.name,key:E(n.as??e.key),value:Uint8Array.
-from(e.value),sourceKeyspace:s.keyspace,sourceKey:e.key},o=ps(e);return o.when.push(O(F+i),O(st+i)),o.do.push(z(F+i,os(r))),
-await ms(s,o,t,{when:[O(r.key)],do:[]},n),new ye(i,s,r)}async function fs(s,e){let[t,n]=[[],xe(e)];for(let i of[we,F])for await(let{
+from(e.value),sourceKeyspace:s.keyspace,sourceKey:e.key},o=ps(e);return o.when.push(O(z+i),O(st+i)),o.do.push(F(z+i,os(r))),
+await ms(s,o,t,{when:[O(r.key)],do:[]},n),new ye(i,s,r)}async function fs(s,e){let[t,n]=[[],xe(e)];for(let i of[we,z])for await(let{
 id:r,record:o}of tt(s,i,n))t.push(new ye(r,s,o));return t}function ls(s,e){return ds(s,xe(e))}function ps({key:s,version:e}){
-return{when:[Q(s),is(s,"==",e)],do:[ee(s)]}}function gs(s,e){return{when:[O(s)],do:[z(s,e)]}}async function ms(s,e,t,n,i){
+return{when:[Q(s),is(s,"==",e)],do:[ee(s)]}}function gs(s,e){return{when:[O(s)],do:[F(s,e)]}}async function ms(s,e,t,n,i){
 let r=await ws(s,e,t,n,xe(i)).catch(o=>nt(o?.fate==="unknown"?"interrupted":"not_begun")(o));if(!r.applied)throw new G(r.
 failedCondition<e.when.length?"missing":"occupied")}function ws(s,e,t,n,i){let r=s.keyspace===t.keyspace&&s.name===t.name?
 [{in:s,when:[...e.when,...n.when],do:[...e.do,...n.do]}]:[{in:s,...e},{in:t,...n}];return s.trade(r,i)}var xe=({signal:s,
@@ -263,8 +264,8 @@ t),t)}scan(e={}){return this.#s(D(e))}async*#s(e){let{limit:t=1/0,start:n,end:i,
 di),{items:a,next:c,version:d,ageMs:u}=await this.page({...e,start:n,end:i,limit:o,atLeast:r});if(u!==void 0&&(r=d),yield*a,
 c===void 0)return;t-=a.length,e.reverse?i=c:n=c}}async page(e={}){let t=We(this,e,e.limit,e.reverse);return this.#n("rea\
 d",t,e)}async count(e={}){return(await this.#n("read",Dt(this,e),e)).count}async put(e,t,n){return this.#r(n,i=>Ht(this,
-i,e,t,n?.ttlMs))}async delete(e,t){let n=await this.#r(t,i=>zt(this,i,e));return n.applied&&n.results[0]===!0}async add(e,t,n){
-return(await this.transact([rs(e,t)],n)).results[0]}async transact(e,t){return this.#r(t,n=>Ft(this,n,t?.when??[],e))}async outcome(e,t){
+i,e,t,n?.ttlMs))}async delete(e,t){let n=await this.#r(t,i=>Ft(this,i,e));return n.applied&&n.results[0]===!0}async add(e,t,n){
+return(await this.transact([rs(e,t)],n)).results[0]}async transact(e,t){return this.#r(t,n=>zt(this,n,t?.when??[],e))}async outcome(e,t){
 let n=$t(this,e),{written:i,rejected:r}=await this.#n("read",n,t);return r?{applied:!1,rejection:new w(r)}:i}async destroy(e){
 return this.#r(e,t=>Kt(this,t))}async expireIn(e,t){return this.#r(t,n=>jt(this,n,e??void 0))}watch(e){return ui(this.updates(
 e))}updates(e={}){return Ge(this.#i,D(e))}snapshot(e={}){return Ke(this.#i,D(e))}mirror(e={}){return Ct(this.#i,D(e))}async create(e=this.#e.
@@ -286,8 +287,8 @@ th a requestId, give the birthZone of its first attempt";throw new w(S("malforme
 this.newRequestId(),d={keyspace:e,name:E(r)},u=Gt(d,c,a,i,t),f=I(e,c),{name:h,...p}=await this.#e.call("write",f,u,n,c).
 catch(g=>X(g,o,a));p.leader!==void 0&&this.#e.dispatcher.noteLeader(I(e,h),p.leader);let l=p.results;return{...p,results:l,
 partition:this.partition(e,h)}}async trade(e,t){let n=t?.requestId,i=n||this.#e.newRequestId(),r=I(e[0]?.in.keyspace??"",
-e[0]?.in.name??""),o=this.#e.call("write",r,fe(i,e),t,i);return n?o.catch(a=>X(a,n)):o}feed(e,t,n={}){return ns(this.#e,
-e,t,n)}newRequestId(){return this.#e.newRequestId()}setToken(e){this.#e.dispatcher.setIdentity({token:e.trim(),site:this.
+e[0]?.in.name??""),o=this.#e.call("write",r,fe(i,e,t?.decider),t,i);return n?o.catch(a=>X(a,n)):o}feed(e,t,n={}){return ns(
+this.#e,e,t,n)}newRequestId(){return this.#e.newRequestId()}setToken(e){this.#e.dispatcher.setIdentity({token:e.trim(),site:this.
 site},this.topology)}setSite(e){this.#e.setSite(e)}close(){this.#e.close()}[Symbol.dispose](){this.close()}};var ys={now:()=>performance.now(),random:Math.random,setTimer(s,e){let t=setTimeout(e,s);return()=>clearTimeout(t)}},T=(s,e)=>e*
 (1+s.random())/2;function K(s,e,t){return new Promise(n=>{if(t?.aborted)return n();let i=()=>{r(),t?.removeEventListener(
 "abort",i),n()},r=s.setTimer(e,i);t?.addEventListener("abort",i)})}var xs="7400";function Ms(s){let e=s.map(t=>t.trim()).filter(Boolean);if(e.length===0)throw new TypeError("give the addr\
@@ -433,7 +434,7 @@ return[{...r,nodes:r.nodes.filter(a=>a.site===e)},{...r,nodes:r.nodes.filter(a=>
 c.roundTripMs)]}var Ie=class{#e;#t;#s;#i=0;#n=0;#r;constructor(e,t){this.#e=e,this.#t=t,this.#o(e.now(),2)}get isStopped(){return!this.#s}hold(e){
 this.#n++,this.#i>e+2&&this.#o(e,2)}release(){this.#n--}stop(){this.#s?.(),this.#s=void 0}#o(e,t){this.#s?.(),this.#i=e+
 t,this.#s=this.#e.setTimer(t,this.#a)}#a=()=>{let e=this.#e.now(),t=Math.max(0,e-this.#i-3);this.#r??=e+Math.min(t,250);
-let n=e>=this.#r;n&&(this.#r=void 0),this.#o(e,this.#n>0?2:50),this.#t(e,t,n)}};var Ls=100,zi=2e3,Fi=1<<18,Ps=S("closed","the client is closed"),Le=class{stats={calls:0,retries:0,hedges:0,overloads:0,
+let n=e>=this.#r;n&&(this.#r=void 0),this.#o(e,this.#n>0?2:50),this.#t(e,t,n)}};var Ls=100,Fi=2e3,zi=1<<18,Ps=S("closed","the client is closed"),Le=class{stats={calls:0,retries:0,hedges:0,overloads:0,
 silences:0};#e;#t;#s;#i;#n;#r;#o=new Map;#a=new Set;#c=new Map;#d;#u=y("unreachable","no node is serving");#l={version:0,
 node:-1};#h=-1/0;constructor(e,t,n,i){let r=e.now();this.#e=e,this.#d=n,this.#t=i,this.#i=new be(r),this.#r=new Ee(r),this.#s=
 new Re(e,{timers:this.#i,hello:()=>Jt(this.#d.token,this.#d.site,!e.hearsBytes),onHeard:(o,a)=>this.#A(o,a),onClosed:(o,a)=>this.#L(
@@ -442,7 +443,7 @@ return this.#s.isSettled}get newestCatalog(){return this.#l}get nearestNode(){re
 void 0)?.node}start(e){let t=this.#e.now(),n=new ue(t,++this.stats.calls,e);return this.#n.isStopped?n.fail(Ps):this.#o.
 size>=this.#t?n.fail(y("overloaded","this client has too many calls under way")):(this.#o.set(n.serial,n),n.kind!=="watc\
 h"&&this.#n.hold(t),this.#f(t,n)?.noteNewCall()),n}abandon(e,t){e.place!=="ended"&&this.#w(e).abandon(t)}noteLeader(e,t,n=t){
-this.#c.size>=Fi&&this.#c.clear(),this.#c.set(e.name,n<<16|t),this.#s.noteLeader(t)}setTopology(e){let t=this.#e.now();this.#k(
+this.#c.size>=zi&&this.#c.clear(),this.#c.set(e.name,n<<16|t),this.#s.noteLeader(t)}setTopology(e){let t=this.#e.now();this.#k(
 t,this.#s.setTopology(t,e,this.#d.site))}setIdentity(e,t){if(this.#n.isStopped)return;let n=this.#e.now(),i=this.#s.setTopology(
 n,t,e.site);this.#d=e,this.#k(n,[...i,...this.#s.closeAll(n)]),this.#s.maintain(n,0)}redialAvoided(){let e=y("not_servin\
 g","every node has asked to be avoided");for(let t of this.#s.streams)t.standing!==k.Avoided||!t.isIdle||this.#s.close(this.#e.
@@ -459,7 +460,7 @@ i):this.#E(i);for(let i of n)this.#f(e,i)}#M(e,t,n,i){if(!t.mayHedge(e)||e<this.
 o=this.#s.choose(t.route.hash,this.#p(t),n,r);if(!(!o||o.node===n||!this.#r.spend(i)))return this.stats.hedges++,o}#S(e,t,n){
 let i=this.#M(e,t,t.node,n);return i?(this.#y(t),t.waitingSince=e,i.offer(e,t),!0):!1}#_(e,t){let n=t.retryNeed;e>=t.cutoff?
 this.#E(t):!n||this.#r.spend(n)?(this.stats.retries++,t.wasRetried=n!==void 0,t.waitingSince=e,this.#f(e,t)):this.#i.set(
-t,Math.min(e+T(this.#e,Ls),t.cutoff))}#E(e){e.place==="held"?(this.stats.overloads++,this.#w(e).fail(ze(e.node))):e.place===
+t,Math.min(e+T(this.#e,Ls),t.cutoff))}#E(e){e.place==="held"?(this.stats.overloads++,this.#w(e).fail(Fe(e.node))):e.place===
 "parked"&&this.#s.bestStanding===k.Avoided?this.#w(e).fail(y("not_serving","every node has asked to be avoided")):e.hasError?
 this.#w(e).fail(this.#u):(this.#y(e),this.#i.set(e,e.deadline))}#b(e,t){if(e<this.#h&&t.renew(e)&&t.place!=="resting")return this.#i.
 set(t,t.place==="sent"?t.deadline:t.cutoff);if(t.place==="held"||t.place==="parked")return this.#E(t);if(e>=t.deadline){
@@ -468,7 +469,7 @@ place==="resting")this.#_(e,t);else if(!this.#S(e,t,"overdueHedge")){let n=e+T(t
 t.deadline)}}#A(e,t){let n=this.#e.now(),{standing:i}=e;if(t){e.advise(t.advice),t.catalogVersion>this.#l.version&&(this.#l=
 {version:t.catalogVersion,node:e.node});for(let r of t.down??[])this.#s.stream(r)?.keepalive.onSaidDown();for(let r of t.
 replies)this.#T(n,e,r)}e.onHeard(n,t?t.pong?"pong":"batch":"part"),(t?.receiving||e.keepalive.isInSlowMessage(n))&&(this.#h=
-n+zi),e.standing!==i&&this.#x(n)}#T(e,t,n){let i=this.#o.get(Lt(n.tag));if(!i)return;let r=i.onReply(e,t.node,n),o=(n.response??
+n+Fi),e.standing!==i&&this.#x(n)}#T(e,t,n){let i=this.#o.get(Lt(n.tag));if(!i)return;let r=i.onReply(e,t.node,n),o=(n.response??
 n.error)?.leader;if(o!==void 0&&this.noteLeader(i.route,o,n.successor),n.response&&n.more)return i.push(n.response);if(n.
 response)return this.#r.onSuccess(r&&i.wasRetried),this.#w(i).succeed(n.response);let a=n.error??{reason:"unspecified",fate:"\
 unknown",message:"no response"};a.reason==="no_such_keyspace"&&(a={...a,fate:"refused"}),i.onError(a),r&&this.#R(e,i,t,a)}#R(e,t,n,i){
@@ -517,19 +518,19 @@ parse(s.text),ft=s=>{v("trouble").textContent=s.message};addEventListener("unhan
 s,{method:"POST",headers:e})).json();if(t.error)throw new Error(t.error.message);return t}var{name:ne,token:Zi,addresses:Ji}=await $s(
 "/game/join"),De=await Os({addresses:Ji,token:Zi,site:"paris"}),Bs=De.partition("local","game/world"),Us=s=>De.partition(
 "local",`game/player/${s}`),lt=Us(ne),Hs=[...document.querySelectorAll("section")],A={x:5,y:20+Math.random()*60},qe={...A},
-ut=new Map,Oe=[],Ne,zs=(s,e)=>lt.put(`input/${s}`,e);function Qi(){let s=Math.min(1,.9/Ds(A,qe));A.x+=(qe.x-A.x)*s,A.y+=
+ut=new Map,Oe=[],Ne,Fs=(s,e)=>lt.put(`input/${s}`,e);function Qi(){let s=Math.min(1,.9/Ds(A,qe));A.x+=(qe.x-A.x)*s,A.y+=
 (qe.y-A.y)*s,pt(ne,"player me",A).textContent=ne,De.setSite(Hs[Math.min(2,Math.floor(A.x/100*3))].dataset.site)}async function er(){
 let s=performance.now();({leader:Ne}=await lt.put("input/position",JSON.stringify(A),{ttlMs:1e4}));let e=De.topology.nodes.
 get(Ne??-1);v("latency").textContent=`${(performance.now()-s).toFixed(0)} ms`,v("leader").textContent=`n${Ne} in ${e?.site}`,
 v("trouble").textContent="";for(let t of Hs)t.classList.toggle("leads",e?.zone.endsWith(t.dataset.site)===!0);for(let t of ut.
-values())Ds(A,ht(t))<2&&await zs(t.key,ne)}async function tr(){for await(let{items:s}of Bs.mirror({prefix:"lantern/"})){
-for(let e of ut.keys())s.has(e)||Fs(e);for(let[e,t]of s)pt(e,"lantern",ht(t));ut=s}}async function sr(){for await(let{items:s}of lt.
+values())Ds(A,ht(t))<2&&await Fs(t.key,ne)}async function tr(){for await(let{items:s}of Bs.mirror({prefix:"lantern/"})){
+for(let e of ut.keys())s.has(e)||zs(e);for(let[e,t]of s)pt(e,"lantern",ht(t));ut=s}}async function sr(){for await(let{items:s}of lt.
 mirror({prefix:"lantern/"}))Oe=[...s.keys()],v("lanterns").textContent=String(Oe.length)}async function nr(){let s=new Set(
 [ne]);for await(let{items:e}of Bs.mirror({prefix:"player/"}))for(let t of e.keys()){let n=t.slice(7);s.has(n)||(s.add(n),
 ir(n).finally(()=>s.delete(n)))}}async function ir(s){for await(let{items:e}of Us(s).mirror({prefix:"input/position"})){
-let t=e.get("input/position");if(!t)return Fs(s);let n=pt(s,"player",ht(t));n.textContent=s,n.onclick=i=>{i.stopPropagation(),
-Oe[0]&&zs(Oe[0],s)}}}function pt(s,e,{x:t,y:n}){let i=v(s)??v("map").appendChild(document.createElement("div"));return Object.
-assign(i.style,{left:`${t}%`,top:`${n}%`}),Object.assign(i,{id:s,className:e})}function Fs(s){document.getElementById(s)?.
+let t=e.get("input/position");if(!t)return zs(s);let n=pt(s,"player",ht(t));n.textContent=s,n.onclick=i=>{i.stopPropagation(),
+Oe[0]&&Fs(Oe[0],s)}}}function pt(s,e,{x:t,y:n}){let i=v(s)??v("map").appendChild(document.createElement("div"));return Object.
+assign(i.style,{left:`${t}%`,top:`${n}%`}),Object.assign(i,{id:s,className:e})}function zs(s){document.getElementById(s)?.
 remove()}v("map").onclick=({clientX:s,clientY:e})=>{let{left:t,top:n,width:i,height:r}=v("map").getBoundingClientRect();
 qe={x:(s-t)/i*100,y:(e-n)/r*100}};v("kill").onclick=()=>$s(`/demo/kill/node/${Ne}`);v("again").setAttribute("href",location.
 href);setInterval(Qi,30);for(let s of[tr,sr,nr])s();for(;;)await Promise.all([er().catch(ft),Xi(100)]);

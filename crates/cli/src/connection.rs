@@ -153,6 +153,7 @@ pub(crate) fn advice(error: &Error, options: &Options) -> Option<String> {
         Reason::Unavailable | Reason::NotPlaced | Reason::NotServing | Reason::TimedOut => {
             "try again; `edgeward status` shows what is down"
         }
+        Reason::Contended => "try again; trades queue least at a partition that decides them",
         Reason::NoSuchKeyspace => "`edgeward keyspace list` shows those that exist",
         Reason::NoSuchSite | Reason::CannotPlace => "`edgeward status` shows the zones and sites",
         Reason::Pinned => "`edgeward unpin` lets it move again",

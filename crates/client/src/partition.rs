@@ -212,6 +212,21 @@ impl Operation<WriteResponse> {
         *self.request.request_id_mut().expect("only writes give a WriteResponse") = id.to_bytes();
         self
     }
+
+    /// Has this partition decide a [trade](Client::trade) and keep its outcome. A busy one serves most
+    /// trades so. The call fails as malformed unless it is one of the trade's parts.
+    ///
+    /// # Panics
+    ///
+    /// If this is no trade.
+    pub fn decided_by(mut self, decider: &Partition) -> Self {
+        let Request::Trade(trade) = &mut self.request else { panic!("only a trade has a decider") };
+        let is_other = |it: &&api::TransactRequest| {
+            it.keyspace != decider.keyspace || it.partition != decider.name
+        };
+        trade.decider = Some(trade.parts.iter().take_while(is_other).count() as u32);
+        self
+    }
 }
 
 /// The responses to the reads that may be [from nearby](Operation::max_age).

@@ -33,6 +33,9 @@ pub enum Effect {
     Reroute(RequestKey),
     /// Like `Reroute`, for a request that has waited here for a leader and must not wait again.
     Unparked(RequestKey),
+    /// The request waits here for holds. They are taken for an outage's if they are stuck.
+    #[allow(missing_docs, reason = "the variant describes its fields")]
+    HeldUp { key: RequestKey, is_stuck: bool },
     /// Like `Reroute`, but not before the next tick.
     RetryLater(RequestKey),
     /// The leader has answered a read or a write. The root, the directory and registries are not clients'.

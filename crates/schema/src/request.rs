@@ -176,6 +176,9 @@ pub struct Trade {
     pub id: RequestId,
     pub sender: Option<Sender>,
     pub parts: Vec<TradePart>,
+    /// The number of the part that its caller has chosen to decide it. No trade is sent to a peer.
+    #[serde(skip)]
+    pub decider: Option<u32>,
 }
 
 /// What a trade does in one partition.
@@ -495,7 +498,7 @@ pub enum Failure {
     Pinned(String),
     #[error(transparent)]
     Rejected(Rejection),
-    /// Why a creation, move or pin was given up, after it had been set going.
+    /// Why a creation, a move, a pin or a contended write was given up, after it had been set going.
     #[error("{0}; but it had begun, and may have taken effect or may yet")]
     InDoubt(Box<Failure>),
     #[error("the partition's nodes are low on disk space, and take only reads and deletes")]
@@ -517,6 +520,17 @@ pub enum Failure {
     /// It is never sent to a peer.
     #[error("at_least is above the partition's version, which is {0}: is it another partition's?")]
     NoSuchVersion(u64),
+    /// It is sent to a peer only from level 4 on.
+    #[error("other trades held its keys for as long as it could wait")]
+    Contended,
+    /// It is never sent to a peer.
+    #[error(
+        "a trade's decider must be one of its parts, and no other part's name may outlast its own"
+    )]
+    BadDecider,
+    /// It is never sent to a peer.
+    #[error("this needs level 4: upgrade every node, and run `edgeward cluster finalize`")]
+    NeedsLevelFour,
 }
 
 impl Failure {
@@ -535,6 +549,7 @@ impl Failure {
             | Self::Unavailable(_)
             | Self::NotPlaced(_)
             | Self::NoRoom
+            | Self::Contended
             | Self::RequestIdFromFuture
             | Self::Rejected(Rejection::Sealed) => Fate::Retry,
             Self::TimedOut
@@ -554,6 +569,8 @@ impl Failure {
             | Self::NoVersionsYet
             | Self::ResultsAbroad(_)
             | Self::NoSuchVersion(_)
+            | Self::BadDecider
+            | Self::NeedsLevelFour
             | Self::Rejected(_) => Fate::Refused,
         }
     }

@@ -56,11 +56,24 @@ pub fn check(trade: &Trade, level: Level) -> Result<(), Rejection> {
     })
 }
 
+/// Whether the decider that its caller has chosen, if any, is a part whose decision outlasts every hold.
+pub fn has_lasting_decider(trade: &Trade) -> bool {
+    let end_ms = |part| ends_ms(part).unwrap_or(u64::MAX);
+    let last_ms = trade.parts.iter().map(end_ms).max();
+    trade.decider.is_none_or(|it| trade.parts.get(it as usize).map(end_ms) == last_ms)
+}
+
 /// What tells it from another trade under the same request ID.
+///
+/// A chosen decider counts. Every other part is marked before a decision, so of two calls that choose
+/// differently each finds the other's mark or result in its own decider, and at most one applies.
 pub fn fingerprint(trade: &Trade) -> u64 {
     let mut parts = Vec::from_iter(trade.parts.iter().map(|it| (it.address.id(), it.body.clone())));
     parts.iter_mut().for_each(|(_, body)| body.set_author(None));
-    let hash = blake3::hash(&encode(&parts));
+    let hash = blake3::hash(&match trade.decider {
+        None => encode(&parts),
+        Some(decider) => encode(&(parts, decider)),
+    });
     u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("it has 32 bytes"))
 }
 
@@ -72,7 +85,9 @@ pub fn decider(trade: &Trade, catalog: &Catalog) -> (usize, Option<Failure>) {
     let usual = usual_decider(trade, catalog);
     let Some(confined) = confined_against(usual, trade, catalog) else { return (usual, None) };
     let may_decide = |it: &usize| {
-        ends_ms(&trade.parts[*it]).is_none() && confined_against(*it, trade, catalog).is_none()
+        trade.decider.is_none()
+            && ends_ms(&trade.parts[*it]).is_none()
+            && confined_against(*it, trade, catalog).is_none()
     };
     let other =
         (0..trade.parts.len()).filter(may_decide).max_by_key(|it| rank(&trade.parts[*it], catalog));
@@ -94,9 +109,8 @@ fn confined_against<'a>(decider: usize, trade: &'a Trade, catalog: &Catalog) -> 
 
 /// Every attempt must find the same, so it goes only by what never changes, and not by the order of the parts.
 pub fn usual_decider(trade: &Trade, catalog: &Catalog) -> usize {
-    (0..trade.parts.len())
-        .max_by_key(|it| rank(&trade.parts[*it], catalog))
-        .expect("a trade has a part")
+    let first = || (0..trade.parts.len()).max_by_key(|it| rank(&trade.parts[*it], catalog));
+    trade.decider.map(|it| it as usize).or_else(first).expect("a trade has a part")
 }
 
 /// A decision must outlast every hold, and nothing is left of an issued name soon after its lifetime.

@@ -195,7 +195,8 @@ impl Cluster {
 
     /// A trade with a new request ID, from a client near `origin`.
     pub fn draw_trade(&mut self, origin: NodeId, parts: &[(&Address, Transaction)]) -> Operation {
-        let mut trade = Trade { id: RequestId::REPEATABLE, sender: None, parts: Vec::new() };
+        let mut trade =
+            Trade { id: RequestId::REPEATABLE, sender: None, parts: Vec::new(), decider: None };
         for (address, steps) in parts {
             if let Operation::Write { id, body } = self.identify(&Write::Transaction(steps.clone()))
             {

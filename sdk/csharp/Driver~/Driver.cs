@@ -84,8 +84,9 @@ namespace Edgeward.Conformance
                 case "write":
                     return Describe(await timed.TransactAsync(TransactionOf(order), order["id"].Text));
                 case "trade":
-                    var theirs = new TradePart(PartitionAt(client, order["to"]), WithSteps(new Transaction(), order["their_steps"]));
-                    TradePart[] parts = { new TradePart(partition, TransactionOf(order)), theirs };
+                    Func<string, bool> decides = place => !order["decider"].IsNull && order["decider"].Items[1].Text == order[place].Items[1].Text;
+                    var theirs = new TradePart(PartitionAt(client, order["to"]), WithSteps(new Transaction(), order["their_steps"]), decides("to"));
+                    TradePart[] parts = { new TradePart(partition, TransactionOf(order), decides("at")), theirs };
                     return Describe(await client.TradeAsync(parts, order["id"].Text, new CancellationTokenSource(timeout).Token));
                 case "issue":
                     IssuedPartition issued = await client.IssuePartitionAsync(

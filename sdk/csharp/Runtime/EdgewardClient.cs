@@ -118,6 +118,11 @@ namespace Edgeward
             {
                 throw new ArgumentException("A trade needs parts, each with a partition and a transaction.", nameof(parts));
             }
+            int decider = Array.FindIndex(parts, it => it.Decides);
+            if (decider != Array.FindLastIndex(parts, it => it.Decides))
+            {
+                throw new ArgumentException("Only one part can decide a trade.", nameof(parts));
+            }
             long steps = 0;
             foreach (TradePart part in parts) steps += 1 + part.Transaction.StepCount;
             if (steps > Transaction.MaxSteps)
@@ -126,7 +131,7 @@ namespace Edgeward
                 return Task.FromException<WriteResult>(new EdgewardException(ErrorReason.TooManySteps, Fate.Refused, message, default(WriteId), 0));
             }
             WriteId id = Identify(requestId);
-            ProtoWriter request = TradeRequestMessage.Encode(Session.BeginRequest(), (Bytes)id.Text);
+            ProtoWriter request = TradeRequestMessage.Encode(Session.BeginRequest(), (Bytes)id.Text, decider < 0 ? (int?)null : decider);
             foreach (TradePart part in parts)
             {
                 int mark = request.Begin(TradeRequestMessage.PartsField);

@@ -33,6 +33,9 @@ namespace Edgeward
         /// <summary>The partition cannot be created or moved there just now, because nodes are down or have only just come up.</summary>
         NotPlaced = 8,
 
+        /// <summary>Other trades held its keys for as long as it could wait.</summary>
+        Contended = 9,
+
         /// <summary>There is no token, or it is not this cluster's.</summary>
         BadToken = 10,
 

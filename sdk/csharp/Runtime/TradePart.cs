@@ -6,8 +6,9 @@ namespace Edgeward
     public struct TradePart
     {
         /// <summary>Has the trade run this transaction in this partition.</summary>
-        public TradePart(Partition partition, Transaction transaction)
+        public TradePart(Partition partition, Transaction transaction, bool decides = false)
         {
+            Decides = decides;
             Partition = partition;
             Transaction = transaction;
         }
@@ -17,5 +18,8 @@ namespace Edgeward
 
         /// <summary>Its conditions and actions there.</summary>
         public Transaction Transaction { get; }
+
+        /// <summary>Whether its partition decides the trade and keeps its outcome. A busy one serves most trades so.</summary>
+        public bool Decides { get; }
     }
 }

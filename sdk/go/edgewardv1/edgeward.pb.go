@@ -190,6 +190,8 @@ const (
 	// UNAVAILABLE. The partition cannot be created or moved there just now, because nodes are down
 	// or have only just come up. If it exists, it goes on being served where it is.
 	Reason_REASON_NOT_PLACED Reason = 8
+	// ABORTED, with the fate RETRY. Other trades held its keys for as long as it could wait.
+	Reason_REASON_CONTENDED Reason = 9
 	// UNAUTHENTICATED. There is no token, or it is not this cluster's.
 	Reason_REASON_BAD_TOKEN Reason = 10
 	// UNAUTHENTICATED. It has expired, is not valid yet, or its key's overlap has ended.
@@ -273,6 +275,7 @@ var (
 		6:  "REASON_UNREACHABLE",
 		7:  "REASON_TOO_MANY_CONNECTIONS",
 		8:  "REASON_NOT_PLACED",
+		9:  "REASON_CONTENDED",
 		10: "REASON_BAD_TOKEN",
 		11: "REASON_TOKEN_EXPIRED",
 		12: "REASON_TOKEN_REVOKED",
@@ -317,6 +320,7 @@ var (
 		"REASON_UNREACHABLE":            6,
 		"REASON_TOO_MANY_CONNECTIONS":   7,
 		"REASON_NOT_PLACED":             8,
+		"REASON_CONTENDED":              9,
 		"REASON_BAD_TOKEN":              10,
 		"REASON_TOKEN_EXPIRED":          11,
 		"REASON_TOKEN_REVOKED":          12,
@@ -1647,7 +1651,11 @@ type TradeRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	RequestId []byte                 `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	// Each names another partition, and has no request ID of its own. Together they may take 1,088 KiB, or 256 KiB below level 4.
-	Parts         []*TransactRequest `protobuf:"bytes,2,rep,name=parts,proto3" json:"parts,omitempty"`
+	Parts []*TransactRequest `protobuf:"bytes,2,rep,name=parts,proto3" json:"parts,omitempty"`
+	// The number of the part whose partition decides, counted from 0, if the caller chooses. A busy partition
+	// serves most trades if it decides them. No other part's name may outlast its own, and a repeat must
+	// choose the same. Needs level 4.
+	Decider       *uint32 `protobuf:"varint,3,opt,name=decider,proto3,oneof" json:"decider,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1694,6 +1702,13 @@ func (x *TradeRequest) GetParts() []*TransactRequest {
 		return x.Parts
 	}
 	return nil
+}
+
+func (x *TradeRequest) GetDecider() uint32 {
+	if x != nil && x.Decider != nil {
+		return *x.Decider
+	}
+	return 0
 }
 
 // Something that must be true of one key.
@@ -5845,11 +5860,14 @@ const file_edgeward_v1_edgeward_proto_rawDesc = "" +
 	"\n" +
 	"conditions\x18\x04 \x03(\v2\x16.edgeward.v1.ConditionR\n" +
 	"conditions\x12-\n" +
-	"\aactions\x18\x05 \x03(\v2\x13.edgeward.v1.ActionR\aactions\"a\n" +
+	"\aactions\x18\x05 \x03(\v2\x13.edgeward.v1.ActionR\aactions\"\x8c\x01\n" +
 	"\fTradeRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\fR\trequestId\x122\n" +
-	"\x05parts\x18\x02 \x03(\v2\x1c.edgeward.v1.TransactRequestR\x05parts\"\xbf\x01\n" +
+	"\x05parts\x18\x02 \x03(\v2\x1c.edgeward.v1.TransactRequestR\x05parts\x12\x1d\n" +
+	"\adecider\x18\x03 \x01(\rH\x00R\adecider\x88\x01\x01B\n" +
+	"\n" +
+	"\b_decider\"\xbf\x01\n" +
 	"\tCondition\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12.\n" +
 	"\acompare\x18\x02 \x01(\x0e2\x14.edgeward.v1.CompareR\acompare\x12\x18\n" +
@@ -6227,7 +6245,7 @@ const file_edgeward_v1_edgeward_proto_rawDesc = "" +
 	"\fFATE_UNKNOWN\x10\x00\x12\x0e\n" +
 	"\n" +
 	"FATE_RETRY\x10\x01\x12\x10\n" +
-	"\fFATE_REFUSED\x10\x02*\xc2\b\n" +
+	"\fFATE_REFUSED\x10\x02*\xd8\b\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11REASON_OVERLOADED\x10\x01\x12\x16\n" +
@@ -6238,6 +6256,7 @@ const file_edgeward_v1_edgeward_proto_rawDesc = "" +
 	"\x12REASON_UNREACHABLE\x10\x06\x12\x1f\n" +
 	"\x1bREASON_TOO_MANY_CONNECTIONS\x10\a\x12\x15\n" +
 	"\x11REASON_NOT_PLACED\x10\b\x12\x14\n" +
+	"\x10REASON_CONTENDED\x10\t\x12\x14\n" +
 	"\x10REASON_BAD_TOKEN\x10\n" +
 	"\x12\x18\n" +
 	"\x14REASON_TOKEN_EXPIRED\x10\v\x12\x18\n" +
@@ -6508,6 +6527,7 @@ func file_edgeward_v1_edgeward_proto_init() {
 		(*OutcomeResponse_Rejected)(nil),
 	}
 	file_edgeward_v1_edgeward_proto_msgTypes[9].OneofWrappers = []any{}
+	file_edgeward_v1_edgeward_proto_msgTypes[12].OneofWrappers = []any{}
 	file_edgeward_v1_edgeward_proto_msgTypes[13].OneofWrappers = []any{
 		(*Condition_Exists)(nil),
 		(*Condition_Version)(nil),

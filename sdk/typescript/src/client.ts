@@ -23,6 +23,11 @@ export interface TradePart {
   do?: readonly Action[];
 }
 
+export interface TradeOptions extends WriteOptions {
+  /** The partition of the trade that decides it and keeps its outcome. A busy one serves most trades so. */
+  decider?: Partition;
+}
+
 export interface IssueOptions extends WriteOptions {
   /** The partition finishes this long after the call, unless it is deleted sooner. At most 30 days. */
   lifetimeMs: number;
@@ -115,14 +120,14 @@ export class Client {
    * Runs a transaction in each of up to 32 partitions, all or none, as if at one moment. The answer
    * counts conditions and lists results through all the parts in order, and has no version.
    */
-  async trade(parts: readonly TradePart[], options?: WriteOptions): Promise<Written> {
+  async trade(parts: readonly TradePart[], options?: TradeOptions): Promise<Written> {
     const given = options?.requestId;
     const id = given || this.#session.newRequestId();
     const route = routeOf(parts[0]?.in.keyspace ?? "", parts[0]?.in.name ?? "");
     const call = this.#session.call<"write">(
       "write",
       route,
-      requests.trade(id, parts),
+      requests.trade(id, parts, options?.decider),
       options,
       id,
     );

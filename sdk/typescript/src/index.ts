@@ -1,7 +1,13 @@
 // What browser.ts and node.ts both export. Each adds its own `connect`.
 
 export { type Bytes, toBytes, toText } from "./bytes.js";
-export { Client, type IssueOptions, type Issued, type TradePart } from "./client.js";
+export {
+  Client,
+  type IssueOptions,
+  type Issued,
+  type TradeOptions,
+  type TradePart,
+} from "./client.js";
 export type { Stats } from "./dispatch/dispatcher.js";
 export { EdgewardError, type Fate, type Reason } from "./errors.js";
 export type { FeedBatch, FeedOptions } from "./feed.js";

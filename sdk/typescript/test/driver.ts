@@ -27,6 +27,7 @@ type Order = { n: number; site: string; at: Place; timeout_ms: number } & (
       steps: Step[];
       to: Place;
       their_steps: Step[];
+      decider: Place | null;
     }
   | { do: "issue"; id: string | null; zone: string | null; steps: Step[] }
   | { do: "outcome"; id: string }
@@ -95,7 +96,8 @@ async function obey(client: edgeward.Client, order: Order): Promise<object> {
         { in: partition, when: conditionsOf(order.at_least), do: order.steps.map(actionOf) },
         { in: client.partition(...order.to), do: order.their_steps.map(actionOf) },
       ];
-      const options = { timeoutMs, requestId: order.id ?? undefined };
+      const decider = order.decider ? client.partition(...order.decider) : undefined;
+      const options = { timeoutMs, requestId: order.id ?? undefined, decider };
       return describeWrite(await client.trade(parts, options));
     }
     case "issue": {

@@ -25,10 +25,24 @@ fn a_trade_applies_whole_or_says_why_not() {
                 "action 2",
             ),
             (&format!("trade{crowd}"), 1, "32 parts"),
+            ("trade --decider local/bob 'local/ada: add gold 1' 'local/bob: add gold 0'", 0, "31"),
+            ("trade --decider local/eve 'local/bob: add gold 1'", 1, "one of its parts"),
             ("trade 'local/bob: get gold' 'local/nobody: get gold'", 0, "70"),
         ],
     );
     assert!(!run(&cluster, 0, "edgeward ls local").contains("nobody"));
+}
+
+#[test]
+fn a_match_cannot_decide_for_a_name_that_outlasts_it() {
+    let cluster = TestCluster::running(1, &[]);
+    let issued = run(&cluster, 0, "edgeward issue local --lifetime 1h 'put prize 5'");
+    let issued = issued.trim();
+    let trade = format!("trade --decider {issued} '{issued}: del prize' 'local/ada: add gold 5'");
+    check_with_refusals(
+        &cluster,
+        &[(&trade, 1, "outlast"), (&format!("get {issued} prize"), 0, "5")],
+    );
 }
 
 #[test]

@@ -60,7 +60,7 @@ fn trade(kind: StepKind, amount: i64, at_least: Option<Step>) -> Task {
     let (id, to) =
         (Some(RequestId::generate().to_string()), ("regional".into(), "bank-bob".into()));
     let (steps, their_steps) = (vec![gold(kind, -amount)], vec![gold(kind, amount)]);
-    Task::Trade { id, at_least, steps, to, their_steps }
+    Task::Trade { id, at_least, steps, to, their_steps, decider: None }
 }
 
 async fn insist(sdk: &Driver, task: Task) -> Answer {

@@ -7,6 +7,7 @@
 mod bad_text;
 mod balancer;
 mod bank;
+mod deciders;
 mod faults;
 mod history;
 mod market;

@@ -37,8 +37,11 @@ pub(super) async fn swap(generator: Rc<Generator>, sent: Sent, partner: u32) {
     let [ours, theirs] = workload::swap(&mut generator.rng.borrow_mut());
     let sides = [(sent.number, ours), (partner, theirs)];
     let parts = sides.iter().map(|(at, draft)| draft.transaction(wire::address(plan, *at)));
-    let request =
-        Request::Trade(TradeRequest { request_id: id.to_bytes(), parts: parts.collect() });
+    let request = Request::Trade(TradeRequest {
+        request_id: id.to_bytes(),
+        parts: parts.collect(),
+        decider: None,
+    });
     let invoked_us = generator.desk.clock.now_us();
     let result = generator.call(None, sent.number, request, generator.deadline()).await;
     let latency = result.is_ok().then(|| generator.now_us() - sent.due_us);

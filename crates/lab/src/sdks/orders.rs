@@ -67,6 +67,8 @@ pub enum Task {
         steps: Vec<Step>,
         to: Place,
         their_steps: Vec<Step>,
+        /// One of the two, whose names then differ.
+        decider: Option<Place>,
     },
     /// Asks for a name that begins with the partition's, for an hour. Gives it as `next`.
     Issue {

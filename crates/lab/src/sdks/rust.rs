@@ -86,12 +86,11 @@ async fn obey(client: &Client, order: Order, tell: impl Fn(Answer)) -> Result<An
         Task::Write { id, at_least, steps } => {
             answer = write(at.transact(transaction(at_least, steps)).timeout(limit), id).await?;
         }
-        Task::Trade { id, at_least, steps, to, their_steps } => {
-            let parts = [
-                (&at, transaction(at_least, steps)),
-                (&partition(to), transaction(None, their_steps)),
-            ];
-            answer = write(client.trade(parts).timeout(limit), id).await?;
+        Task::Trade { id, at_least, steps, to, their_steps, decider } => {
+            let (own, theirs) = (transaction(at_least, steps), transaction(None, their_steps));
+            let trade = client.trade([(&at, own), (&partition(to), theirs)]).timeout(limit);
+            let trade = decider.map(partition).iter().fold(trade, Operation::decided_by);
+            answer = write(trade, id).await?;
         }
         Task::Issue { id, zone, steps } => answer = issue(&at, id, zone, steps, limit).await?,
         Task::Outcome { id } => match at.outcome(id.parse()?).timeout(limit).await?.outcome {

@@ -8,7 +8,7 @@ use std::time::Duration;
 use edgeward_cluster::{Instant, View, ms};
 use edgeward_schema::trade::{Leftover, Standing};
 use edgeward_schema::{Address, Failure, Operation, Request};
-use edgeward_store::{Body, Claims, Party, Rejection, RequestId, State, Unsettled};
+use edgeward_store::{Body, Claims, Level, Party, Rejection, RequestId, State, Unsettled};
 
 use super::lines::Lines;
 use crate::core::Core;
@@ -66,10 +66,14 @@ impl Open {
         })
     }
 
-    fn has_room_for(&self, operation: &Operation, state: &State) -> bool {
+    fn is_stuck(&self, operation: &Operation, state: &State) -> bool {
+        !self.stuck.is_empty() && is_stuck(&self.stuck, &claims(operation), state)
+    }
+
+    fn has_room_for(&self, is_stuck: bool) -> bool {
         match self.waiting.len() / MAX_WAITING {
             0 => true,
-            1 => !self.stuck.is_empty() && !is_stuck(&self.stuck, &claims(operation), state),
+            1 => !self.stuck.is_empty() && !is_stuck,
             _ => false,
         }
     }
@@ -101,12 +105,17 @@ impl Trades {
                 open.admit((*id, body), state, env).map_err(Failure::Rejected)?;
             }
         }
-        let must_wait = is_held_up(operation, state, env.view());
-        if must_wait && !open.has_room_for(operation, state) {
-            return Err(Failure::Overloaded);
+        if !is_held_up(operation, state, env.view()) {
+            return Ok(false);
         }
-        open.waiting.extend(must_wait.then_some((key, env.now())));
-        Ok(must_wait)
+        let is_stuck = open.is_stuck(operation, state);
+        if !open.has_room_for(is_stuck) {
+            let is_contended = !is_stuck && env.view().catalog().level >= Level::FOURTH;
+            return Err(if is_contended { Failure::Contended } else { Failure::Overloaded });
+        }
+        open.waiting.push((key, env.now()));
+        env.push(Effect::HeldUp { key, is_stuck });
+        Ok(true)
     }
 
     /// Looks at a state that has changed, or has just been loaded.
@@ -132,6 +141,11 @@ impl Trades {
             let leftover = leftover(attempt, &it, core.descriptor().address());
             open.stuck.insert(attempt);
             env.push(Effect::Settle(Box::new(leftover)));
+        }
+        for &(key, _) in &open.waiting {
+            let is_stuck =
+                env.shard().request(key).is_some_and(|it| open.is_stuck(&it.operation, state));
+            env.push(Effect::HeldUp { key, is_stuck });
         }
         open.lines.on_review();
         open.suspects = state.unsettled().map(|(attempt, _)| attempt).collect();

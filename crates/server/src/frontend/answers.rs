@@ -125,11 +125,14 @@ fn reason(failure: &Failure) -> Reason {
         Failure::Finished => Reason::Finished,
         Failure::NoSuchSite(_) => Reason::NoSuchSite,
         Failure::CannotPlace(_) | Failure::ResultsAbroad(_) => Reason::CannotPlace,
-        Failure::NoSuchVersion(_) => Reason::Malformed,
+        Failure::NoSuchVersion(_) | Failure::BadDecider => Reason::Malformed,
+        Failure::Contended => Reason::Contended,
         Failure::Overtaken => Reason::Overtaken,
         Failure::Pinned(_) => Reason::Pinned,
         Failure::NoName(_) => Reason::PartitionFull,
-        Failure::NoTradesYet | Failure::NoVersionsYet => Reason::NoSuchRoute,
+        Failure::NoTradesYet | Failure::NoVersionsYet | Failure::NeedsLevelFour => {
+            Reason::NoSuchRoute
+        }
         Failure::Rejected(it) => rejection(it).reason(),
         Failure::InDoubt(it) => reason(it),
     }

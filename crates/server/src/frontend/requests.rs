@@ -114,7 +114,12 @@ pub(super) fn operation(
         // Its parts are added as they are checked.
         Request::Trade(it) => {
             let id = write_id(&it.request_id, now_ms)?;
-            return Ok(Operation::Trade(Box::new(Trade { id, sender: None, parts: Vec::new() })));
+            return Ok(Operation::Trade(Box::new(Trade {
+                id,
+                sender: None,
+                parts: Vec::new(),
+                decider: it.decider,
+            })));
         }
     };
     let id = write_id(&id, now_ms)?;

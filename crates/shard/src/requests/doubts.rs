@@ -57,7 +57,8 @@ impl Doubts {
         match failure {
             _ if !self.may_have_applied() || holds_for_all || !operation.is_change() => failure,
             Failure::NotServing => Failure::TimedOut,
-            // Its caller still needs to hear that it was overtaken, or that the partition is pinned.
+            // Its caller still needs to hear that it lost to trades or was overtaken, or that the partition is pinned.
+            Failure::Contended => Failure::InDoubt(Box::new(failure)),
             _ if operation.is_placement() => Failure::InDoubt(Box::new(failure)),
             _ => Failure::TimedOut,
         }

@@ -31,8 +31,8 @@ use edgeward_partition::{DirectoryTask, Input, Partition, RequestKey};
 use edgeward_paxos::PartitionId;
 use edgeward_schema::issued::{IssuedName, is_registry};
 use edgeward_schema::{
-    Address, Answer, Descriptor, Failure, Fate, Hint, Operation, Outcome, Reply, Request, Response,
-    SYSTEM_KEYSPACE, Stage,
+    Address, Answer, Descriptor, Failure, Fate, Hint, Level, Operation, Outcome, Reply, Request,
+    Response, SYSTEM_KEYSPACE, Stage,
 };
 use edgeward_topology::NodeId;
 use rustc_hash::FxHashMap;
@@ -262,11 +262,11 @@ impl Router {
                 view.has_failed(member) && !before.has_failed(member)
             }
             Place::Resting { until } => until <= now,
-            Place::Held | Place::Forwarded(_) => false,
+            Place::Held | Place::BehindTrades | Place::Forwarded(_) => false,
         };
         for key in traffic.requests().select(is_due) {
             if is_late(&traffic.requests()[key]) {
-                traffic.fail(key, Failure::Unavailable("none was found in time".into()), view);
+                traffic.fail(key, why_late(&traffic.requests()[key], view), view);
             } else {
                 traffic.requests_mut().reroute(key);
             }
@@ -678,5 +678,13 @@ fn is_final(failure: &Failure) -> bool {
         Failure::Rejected(_) | Failure::RequestIdFromFuture => true,
         Failure::InDoubt(failure) => is_final(failure),
         _ => failure.fate() == Fate::Refused,
+    }
+}
+
+fn why_late(pending: &PendingRequest, view: View) -> Failure {
+    let is_understood = pending.forwarder().is_none() || view.catalog().level >= Level::FOURTH;
+    match pending.is_contended() && is_understood {
+        true => Failure::Contended,
+        false => Failure::Unavailable("none was found in time".into()),
     }
 }

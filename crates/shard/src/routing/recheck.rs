@@ -61,6 +61,9 @@ pub(super) fn unknown_name(request: &Request, catalog: &Catalog) -> Option<Failu
         _ if fences_name(request) => return None,
         step if lacks_level(step, catalog) => return Some(Failure::NoTradesYet),
         Operation::Trade(_) if catalog.level < Level::TRADES => return Some(Failure::NoTradesYet),
+        Operation::Trade(trade) if catalog.level < Level::FOURTH && trade.decider.is_some() => {
+            return Some(Failure::NeedsLevelFour);
+        }
         Operation::Trade(trade)
             if catalog.level < Level::THIRD
                 && trade.parts.iter().any(|it| it.body.gets_own_write()) =>

@@ -135,7 +135,7 @@ impl Attempt {
     }
 
     fn ask_to_prepare(&self, numbers: &[usize], errand: &mut Errand) {
-        let Trade { id, sender, ref parts } = self.trade;
+        let Trade { id, sender, ref parts, .. } = self.trade;
         let is_marked = !numbers.is_empty()
             && errand.view().catalog().level >= Level::FOURTH
             && !self.trade.only_reads();
@@ -237,6 +237,7 @@ impl Attempt {
             Failure::Rejected(rejection) => return self.on_rejected(number, rejection, errand),
             Failure::Finished => return self.on_rejected(number, Rejection::Finished, errand),
             // A hold whose fate is unknown still changes nothing.
+            Failure::InDoubt(why) => Progress::Done(Err(*why)),
             _ if failure.fate() == Fate::Unknown => {
                 let why = "a partition of the trade did not answer in time".into();
                 Progress::Done(Err(Failure::Unavailable(why)))
@@ -357,7 +358,7 @@ impl Attempt {
     }
 
     fn look_up(&mut self, stage: Stage, errand: &mut Errand) {
-        let Trade { id, sender, ref parts } = self.trade;
+        let Trade { id, sender, ref parts, .. } = self.trade;
         let read = sender.map_or(Read::Outcome(id), |it| Read::OutcomeFor(id, it));
         errand.ask(None, &parts[self.decider], Operation::Read(read));
         self.stage = stage;

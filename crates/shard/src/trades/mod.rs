@@ -69,6 +69,9 @@ impl Trades {
         if let Err(rejection) = edgeward_schema::trade::check(&trade, view.catalog().level) {
             return traffic.fail(key, Failure::Rejected(rejection), view);
         }
+        if !edgeward_schema::trade::has_lasting_decider(&trade) {
+            return traffic.fail(key, Failure::BadDecider, view);
+        }
         self.last_number += 1;
         let errand = &mut Errand::new(key, self.last_number, &mut self.settlements, traffic, view);
         let call = match trade.only_reads() {
@@ -115,6 +118,12 @@ impl Trades {
                     &mut Errand::new(key, self.last_number, &mut self.settlements, traffic, view);
                 let next = Call::Changing(Box::new(attempt.after_crowd(part, errand)));
                 self.calls.insert(self.last_number, (key, next));
+            }
+            // Earlier attempts have left this one too little time.
+            Progress::Done(Err(Failure::Unavailable(_)))
+                if backoff::has_run_out(key, traffic, view) =>
+            {
+                traffic.fail(key, Failure::Contended, view);
             }
             Progress::Done(result) => {
                 let result = result.map(Answer::Written);

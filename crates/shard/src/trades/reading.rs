@@ -105,7 +105,12 @@ impl Reading {
         }
         let Some(mut held) = self.held_results.take().map(Vec::into_iter) else {
             let parts = self.busy().map(|it| self.trade.parts[it].clone()).collect();
-            let trade = Trade { id: errand.draw_id(self.issued_ms(errand)), sender: None, parts };
+            let trade = Trade {
+                id: errand.draw_id(self.issued_ms(errand)),
+                sender: None,
+                parts,
+                decider: None,
+            };
             self.attempt = Some(Attempt::begin(trade, errand));
             return Progress::Waiting;
         };

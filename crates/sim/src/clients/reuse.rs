@@ -19,6 +19,12 @@ impl Cluster {
         };
         let pay = |seller: &usize| self.trade_from(site, vec![(*seller, add(1)), (buyer, add(2))]);
         let mut calls = Vec::from_iter(sellers.iter().map(pay));
+        if let Operation::Trade(mut twin) = calls[0].clone()
+            && self.dice.percent(50)
+        {
+            twin.decider = Some(twin.decider.map_or(0, |it| 1 - it));
+            calls.push(Operation::Trade(twin));
+        }
         if sellers.len() == 1 || self.dice.percent(50) {
             calls.push(self.identify(&Write::Transaction(add(2))));
         }

@@ -82,7 +82,14 @@ impl Cluster {
         let (partitions, steps): (Vec<_>, Vec<_>) = parts.into_iter().unzip();
         let addresses: Vec<Address> =
             partitions.iter().map(|it| self.addresses[*it].clone()).collect();
-        self.draw_trade(origin, &Vec::from_iter(addresses.iter().zip(steps)))
+        let mut call = self.draw_trade(origin, &Vec::from_iter(addresses.iter().zip(steps)));
+        if let Operation::Trade(trade) = &mut call
+            && self.plan.reuses_ids()
+            && self.dice.percent(25)
+        {
+            trade.decider = Some(self.dice.index(trade.parts.len()) as u32);
+        }
+        call
     }
 
     /// Up to so many different partitions.

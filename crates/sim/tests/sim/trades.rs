@@ -2,6 +2,7 @@
 
 mod answers;
 mod confinement;
+mod deciders;
 mod endings;
 mod expiry;
 mod known_issues;

@@ -156,8 +156,8 @@ namespace Edgeward.Wire
     internal struct TradeRequestMessage
     {
         public const int PartsField = 2;
-        public static ProtoWriter Encode(ProtoWriter to, Bytes? requestId = null) =>
-            to.Blob(1, requestId);
+        public static ProtoWriter Encode(ProtoWriter to, Bytes? requestId = null, int? decider = null) =>
+            to.Blob(1, requestId).Integer(3, decider);
     }
 
     internal struct FeedRequestMessage

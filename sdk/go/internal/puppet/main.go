@@ -23,6 +23,7 @@ type order struct {
 	N            uint64
 	Site         string
 	At, To       [2]string
+	Decider      *[2]string
 	TimeoutMs    int64 `json:"timeout_ms"`
 	Do           string
 	Key          string
@@ -144,7 +145,11 @@ func obey(client *edgeward.Client, o order, tell func(answer, error)) {
 		tell(writtenAnswer(written), err)
 	case "trade":
 		theirs := client.Partition(o.To[0], o.To[1]).Part(transaction(order{Steps: o.TheirSteps}))
-		written, err := client.Trade(ctx, []edgeward.Part{at.Part(transaction(o)), theirs}, edgeward.WithRequestID(o.ID))
+		options := []edgeward.WriteOption{edgeward.WithRequestID(o.ID)}
+		if o.Decider != nil {
+			options = append(options, edgeward.WithDecider(client.Partition(o.Decider[0], o.Decider[1])))
+		}
+		written, err := client.Trade(ctx, []edgeward.Part{at.Part(transaction(o)), theirs}, options...)
 		tell(writtenAnswer(written), err)
 	case "issue":
 		issued, err := client.Issue(ctx, o.At[0], o.At[1], time.Hour, transaction(o).Actions,

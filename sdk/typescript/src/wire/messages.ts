@@ -56,6 +56,7 @@ export const REASON = {
   unreachable: 6,
   too_many_connections: 7,
   not_placed: 8,
+  contended: 9,
   bad_token: 10,
   token_expired: 11,
   token_revoked: 12,
@@ -452,11 +453,13 @@ export function writeIssuePartitionRequest(to: Writer, it: IssuePartitionRequest
 export interface TradeRequestOut {
   readonly requestId: Bytes;
   readonly parts?: readonly TransactRequestOut[];
+  readonly decider?: number;
 }
 
 export function writeTradeRequest(to: Writer, it: TradeRequestOut): Writer {
   to.bytes(1, it.requestId);
   for (const each of it.parts ?? []) to.message(2, () => writeTransactRequest(to, each));
+  to.uint32(3, it.decider);
   return to;
 }
 

@@ -95,6 +95,7 @@ export function transact(
 export function trade(
   requestId: string,
   all: readonly { in: Address; when?: readonly Condition[]; do?: readonly Action[] }[],
+  chosen?: Address,
 ): Request {
   const parts = all.map((part) => ({
     keyspace: part.in.keyspace,
@@ -104,7 +105,12 @@ export function trade(
     actions: (part.do ?? []).map(action),
   }));
   checkSteps(parts.reduce((sum, it) => sum + 1 + it.conditions.length + it.actions.length, 0));
-  return request({ trade: { requestId, parts } });
+  if (!chosen) return request({ trade: { requestId, parts } });
+  const at = all.findIndex(
+    (it) => it.in.keyspace === chosen.keyspace && it.in.name === chosen.name,
+  );
+  // A node refuses a number that no part has.
+  return request({ trade: { requestId, parts, decider: at < 0 ? all.length : at } });
 }
 
 export function issue(

@@ -67,6 +67,9 @@ pub(crate) struct Trade {
     /// 'KEYSPACE/PARTITION: ' and then an action, as in txn
     #[arg(value_name = "ACTION", value_parser = |it: &str| placed(it, action), required = true)]
     actions: Vec<PlacedStep>,
+    /// Have this partition of the trade decide it. A busy one serves most trades so
+    #[arg(long, value_name = "KEYSPACE/PARTITION", value_parser = parse_address)]
+    decider: Option<(String, String)>,
     #[command(flatten)]
     once: Once,
 }
@@ -109,8 +112,11 @@ impl Run for Trade {
             };
             (client.partition(address.0.clone(), address.1.clone()), transaction)
         }));
-        let mut written =
-            self.once.write(client.trade(parts.iter().map(|it| (&it.0, it.1.clone())))).await?;
+        let mut trade = client.trade(parts.iter().map(|it| (&it.0, it.1.clone())));
+        if let Some((keyspace, name)) = self.decider {
+            trade = trade.decided_by(&client.partition(keyspace, name));
+        }
+        let mut written = self.once.write(trade).await?;
         let places = typed_places(&self.conditions, &addresses);
         written.failed_condition = written.failed_condition.map(|sent| places[sent as usize]);
         let results = typed_places(&self.actions, &addresses).into_iter().zip(written.results);

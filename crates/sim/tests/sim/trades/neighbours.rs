@@ -249,7 +249,7 @@ fn a_players_call_pays_for_only_a_few_attempts() -> Result<(), Violation> {
     let gift =
         market.cluster.draw_trade(NodeId(3), &[&abel, &bob, &eve].map(|at| (at, add("gold", 1))));
     let answer = market.cluster.ask_as(Some(Player::named("ada")), NodeId(3), &abel, gift)?;
-    assert_eq!(answer, Err(Failure::Overloaded));
+    assert_eq!(answer, Err(Failure::Contended));
     assert!(slots(&market.cluster) - before <= 8);
     Ok(())
 }
