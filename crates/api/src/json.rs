@@ -133,7 +133,8 @@ impl Serialize for Field<'_> {
     }
 }
 
-pub(crate) fn short_name(value: &EnumValueDescriptor) -> String {
+/// An enum's value in lower case, without the enum's name before it.
+pub fn short_name(value: &EnumValueDescriptor) -> String {
     let name = value.name();
     let words = value.parent_enum().name().matches(char::is_uppercase).count();
     name.splitn(words + 1, '_').last().unwrap_or(name).to_lowercase()

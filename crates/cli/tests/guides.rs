@@ -1,7 +1,7 @@
 //! Runs the commands of the README and the guides against a real demo, so that they cannot rot.
 //!
 //! A page's `sh` blocks run in order in one shell, and each `#> text` line must be in its block's
-//! output. Its `go`, `rust`, `ts` and `csharp` blocks must be excerpts from the examples.
+//! output. Its `go`, `rust`, `ts`, `csharp` and `python` blocks must be excerpts from the examples.
 
 use std::io::{BufRead, BufReader};
 use std::path::{Path, PathBuf};
@@ -43,12 +43,13 @@ fn the_code_comes_from_the_examples() -> Result<()> {
         }
     }
     let csharp = files("sdk/csharp/Samples~/Tour", "cs")?;
-    for file in [files("sdk/typescript/examples", "ts")?, csharp].concat() {
+    let python = files("sdk/python/examples", "py")?;
+    for file in [files("sdk/typescript/examples", "ts")?, csharp, python].concat() {
         sources += &unindented(&fs::read_to_string(file)?);
     }
     for page in pages()? {
         let text = fs::read_to_string(&page)?;
-        for code in ["go", "rust", "ts", "csharp"].map(|it| blocks(&text, it)).concat() {
+        for code in ["go", "rust", "ts", "csharp", "python"].map(|it| blocks(&text, it)).concat() {
             let found = sources.contains(&unindented(code));
             ensure!(found, "{} has code that is not in examples/:\n{code}", page.display());
         }

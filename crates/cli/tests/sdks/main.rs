@@ -44,7 +44,7 @@ use crate::market::Market;
 use crate::relay::Relays;
 
 /// Each but the first has an executable `sdk/NAME/driver`.
-const SDKS: &str = "rust,go,typescript,csharp";
+const SDKS: &str = "rust,go,typescript,csharp,python";
 const BINARY: &str = env!("CARGO_BIN_EXE_edgeward");
 const CLIENT_SITES: [&str; 2] = ["z0-s0", "z1-s1"];
 /// Only a cluster that never recovers takes this long, for each round.

@@ -1,0 +1,207 @@
+//! A client, as Python holds it.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use bytes::Bytes;
+use edgeward_client::api::{self, IssuePartitionRequest, IssuePartitionResponse};
+use edgeward_client::{BoxFuture, Client, Connector, Io, Partition, Tcp, Transaction};
+use pyo3::prelude::*;
+use tokio::sync::oneshot;
+
+use crate::messages::{Object, give, give_response, raise, take, take_request};
+use crate::runner::{Runner, closed, duration};
+use crate::streams::{Feed, State, Watch, state};
+use crate::transfers::{Transfer, raise_for_transfer};
+
+/// A partition's keyspace and name.
+type Place = (String, Vec<u8>);
+
+#[pyclass(frozen, module = "edgeward._native")]
+pub(crate) struct Connection {
+    client: Mutex<Option<Client>>,
+    runner: Arc<Runner>,
+}
+
+/// The address to dial in place of each of some others.
+struct Routes(BTreeMap<String, String>);
+
+impl Connector for Routes {
+    fn connect(&self, node: Option<u32>, to: &str) -> BoxFuture<'static, io::Result<Box<dyn Io>>> {
+        Tcp.connect(node, self.0.get(to).map_or(to, String::as_str))
+    }
+
+    fn look_up(&self, to: &str) -> BoxFuture<'static, usize> {
+        Tcp.look_up(self.0.get(to).map_or(to, String::as_str))
+    }
+}
+
+#[derive(FromPyObject)]
+#[pyo3(from_item_all)]
+struct Settings {
+    seeds: Vec<String>,
+    token: String,
+    /// `None` for plaintext.
+    ca_pem: Option<Vec<u8>>,
+    site: Option<String>,
+    observer: bool,
+    timeout: f64,
+    routes: BTreeMap<String, String>,
+}
+
+#[pymethods]
+impl Connection {
+    #[new]
+    fn new(py: Python<'_>, settings: Settings) -> PyResult<Self> {
+        let Settings { seeds, token, ca_pem, site, observer, timeout, routes } = settings;
+        let builder = Client::builder(seeds).token(token).timeout(duration(timeout)?);
+        let builder = builder.connector(Routes(routes)).plaintext();
+        let builder = ca_pem.into_iter().fold(builder, |builder, pem| builder.ca_pem(pem));
+        let builder = site.into_iter().fold(builder, |builder, site| builder.site(site));
+        let builder = if observer { builder.observer() } else { builder };
+        let runner = Arc::new(Runner::new()?);
+        let client = runner.wait(py, builder.connect())?.map_err(raise)?;
+        Ok(Self { client: Mutex::new(Some(client)), runner })
+    }
+
+    fn close(&self) {
+        self.runner.close();
+        self.client.lock().expect("nothing panics under it").take();
+    }
+
+    fn site(&self) -> PyResult<String> {
+        Ok(self.client()?.site().to_owned())
+    }
+
+    fn zone(&self) -> PyResult<String> {
+        Ok(self.client()?.zone())
+    }
+
+    fn extra_attempts(&self) -> PyResult<u64> {
+        let stats = self.client()?.stats();
+        Ok(stats.retries + stats.hedges)
+    }
+
+    fn set_token(&self, token: &str) -> PyResult<()> {
+        self.client()?.set_token(token).map_err(raise)
+    }
+
+    fn call<'py>(&self, request: &Object<'py>, timeout: Option<f64>) -> PyResult<Object<'py>> {
+        let (py, client, (sender, result)) = (request.py(), self.client()?, oneshot::channel());
+        let (request, timeout) = (take_request(request)?, self.timeout(timeout)?);
+        let call = async {
+            client.start(request, timeout, |result| drop(sender.send(result)));
+            result.await
+        };
+        give_response(py, self.runner.wait(py, call)?.map_err(|_| closed())?.map_err(raise)?)
+    }
+
+    fn issue<'py>(&self, request: &Object<'py>, timeout: Option<f64>) -> PyResult<Object<'py>> {
+        let (py, it) = (request.py(), take::<IssuePartitionRequest>(request)?);
+        let first = Transaction { actions: it.actions, ..Transaction::new() };
+        let issue = self.client()?.issue(it.keyspace, Duration::from_millis(it.lifetime_ms), first);
+        let mut issue = issue.prefix(it.prefix).birth_zone(it.zone).timeout(self.timeout(timeout)?);
+        if !it.request_id.is_empty() {
+            issue = issue.request_id(api::RequestId::parse(&it.request_id).map_err(raise)?);
+        }
+        let issued = self.runner.wait(py, issue.into_future())?.map_err(raise)?;
+        let (partition, ends_at_ms) = (issued.partition.name().clone(), issued.ends_at_ms);
+        give(py, &IssuePartitionResponse { partition, ends_at_ms, write: Some(issued.written) })
+    }
+
+    /// With the age of a snapshot from nearby.
+    fn snapshot<'py>(
+        &self,
+        py: Python<'py>,
+        keys: (Place, Vec<u8>),
+        max_age: Option<f64>,
+        at_least: Option<u64>,
+    ) -> PyResult<(State<'py>, u32)> {
+        let (at, prefix) = (self.partition(keys.0)?, keys.1);
+        let max_age = max_age.map(duration).transpose()?;
+        let read = async {
+            match (max_age, at_least) {
+                (None, None) => Ok((at.snapshot(prefix).await?, 0)),
+                _ => at.snapshot_within(prefix, max_age, at_least.unwrap_or(0)).await,
+            }
+        };
+        let (snapshot, age_ms) = self.runner.wait(py, read)?.map_err(raise)?;
+        Ok((state(py, &snapshot)?, age_ms))
+    }
+
+    fn watch(&self, at: Place, prefix: Vec<u8>, after: Option<u64>) -> PyResult<Watch> {
+        let watch = self.partition(at)?.watch(prefix);
+        Ok(Watch::new(after.into_iter().fold(watch, |it, after| it.after(after)), &self.runner))
+    }
+
+    fn feed(
+        &self,
+        keyspace: String,
+        group: String,
+        zones: Vec<String>,
+        lease: f64,
+    ) -> PyResult<Feed> {
+        let feed = self.client()?.feed(keyspace, group).zones(zones).lease(duration(lease)?);
+        Ok(Feed::new(feed, &self.runner))
+    }
+
+    fn transfer(
+        &self,
+        py: Python<'_>,
+        source: (Place, Vec<u8>),
+        to: (Place, Vec<u8>),
+        timeout: Option<f64>,
+    ) -> PyResult<()> {
+        let (key, new_key) = (source.1, to.1);
+        let (from, to) = (self.partition(source.0)?, self.partition(to.0)?);
+        let moved = self.runner.wait_at_most(py, timeout, from.transfer(key, &to, new_key))?;
+        moved.map_err(raise_for_transfer)
+    }
+
+    fn begin_transfer(
+        &self,
+        source: Place,
+        item: &Object<'_>,
+        to: (Place, Vec<u8>),
+        timeout: Option<f64>,
+    ) -> PyResult<Transfer> {
+        let (py, new_key) = (item.py(), to.1);
+        let (from, to) = (self.partition(source)?, self.partition(to.0)?);
+        let begin = from.begin_transfer(take(item)?, &to, new_key);
+        let begun = self.runner.wait_at_most(py, timeout, begin)?;
+        Ok(Transfer::new(begun.map_err(raise_for_transfer)?, &self.runner))
+    }
+
+    fn unfinished_transfers(
+        &self,
+        py: Python<'_>,
+        at: Place,
+        timeout: Option<f64>,
+    ) -> PyResult<Vec<Transfer>> {
+        let at = self.partition(at)?;
+        let all = self.runner.wait_at_most(py, timeout, at.unfinished_transfers())?;
+        Ok(all.map_err(raise)?.into_iter().map(|it| Transfer::new(it, &self.runner)).collect())
+    }
+
+    fn sweep_tickets(&self, py: Python<'_>, at: Place, timeout: Option<f64>) -> PyResult<usize> {
+        let at = self.partition(at)?;
+        self.runner.wait_at_most(py, timeout, at.sweep_tickets())?.map_err(raise)
+    }
+}
+
+impl Connection {
+    fn client(&self) -> PyResult<Client> {
+        self.runner.check()?;
+        self.client.lock().expect("nothing panics under it").clone().ok_or_else(closed)
+    }
+
+    fn partition(&self, (keyspace, name): Place) -> PyResult<Partition> {
+        Ok(self.client()?.partition(keyspace, Bytes::from(name)))
+    }
+
+    fn timeout(&self, seconds: Option<f64>) -> PyResult<Duration> {
+        seconds.map_or_else(|| Ok(self.client()?.timeout()), duration)
+    }
+}
