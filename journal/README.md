@@ -167,6 +167,7 @@ Older entries use older words. [The usual names](usual-names.md) lists what each
 - [An index of names](an-index-of-names.md): a second key in the directory, and counts that show it to be whole.
 - [Dropping a keyspace](dropping-keyspaces.md): by ordinary deletions, with no epochs.
 - [A health check that was wrong both ways](health-checks.md): a cluster that was never founded, and moves that looked like lost replicas.
+- [What `871cc16f` mended](mended-in-871cc16f.md): at once, and after `finalize`.
 
 ## The shape of the code
 
@@ -207,6 +208,7 @@ Older entries use older words. [The usual names](usual-names.md) lists what each
 - [The TypeScript SDK, and one suite for all SDKs](typescript-sdk.md): a codec by hand, a game that cannot be cheated, and drivers.
 - [Generated wire code](generated-wire-code.md): TypeScript and C# follow the `.proto`, with no protobuf runtime.
 - [The Go SDK](go-sdk.md): one dispatcher, where its CPU time goes, and IDs that make a repeated move safe.
+- [The Python SDK](python-sdk.md): the Rust client, and messages that are generated.
 - [The C# SDK](csharp-sdk.md): one thread for each client, and what Mono's TLS lacks and wastes.
 - [Reading for faults](reading-for-faults.md): those that no seed could draw.
 - [How the lab measures](measuring.md): the choices that keep it honest.
