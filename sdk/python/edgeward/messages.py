@@ -366,6 +366,7 @@ class FeedRecord:
     pinned: str | None = None
     provisional_keys: Sequence[FeedRecordProvisional] = ()
     trades_sum: int | None = None
+    held_for: int = 0
 
 
 @dataclass(slots=True)
