@@ -48,10 +48,23 @@ class Client:
         return Partition(self._connection, keyspace, name)
 
     def trade(
-        self, parts: Iterable[messages.TransactRequest], *, request_id: str = "", timeout: float | None = None
+        self,
+        parts: Iterable[messages.TransactRequest],
+        *,
+        decider: Partition | None = None,
+        request_id: str = "",
+        timeout: float | None = None,
     ) -> WriteResponse:
-        """Runs a `Partition.part` in each of up to 32 partitions, all or none, as if at one moment."""
+        """Runs a `Partition.part` in each of up to 32 partitions, all or none, as if at one moment.
+
+        A busy partition serves most trades if it is their `decider`.
+        """
         request = messages.TradeRequest(request_id=request_id.encode(), parts=list(parts))
+        if decider is not None:
+            places = [(part.keyspace, part.partition) for part in request.parts]
+            if (decider.keyspace, decider.name) not in places:
+                raise ValueError(f"{decider} has no part in the trade")
+            request.decider = places.index((decider.keyspace, decider.name))
         return cast(WriteResponse, self._connection.call(request, timeout))
 
     def issue(

@@ -101,7 +101,8 @@ class Order:
     def trade(self) -> Json:
         ours = self.at.part(actions(self.fields["steps"]), when=self.when)
         theirs = self.to().part(actions(self.fields["their_steps"]))
-        return written(self.client.trade([ours, theirs], request_id=self.id, timeout=self.limit))
+        decider = self.client.partition(*self.fields["decider"]) if self.fields["decider"] else None
+        return written(self.client.trade([ours, theirs], decider=decider, request_id=self.id, timeout=self.limit))
 
     def issue(self) -> Json:
         zone, steps = self.fields["zone"] or "", actions(self.fields["steps"])

@@ -76,6 +76,7 @@ class Sdk(unittest.TestCase):
             (ValueError, lambda: self.at.put("k", "v", ttl=-1)),
             (ValueError, lambda: self.at.put("k", "v", timeout=float("nan"))),
             (ValueError, lambda: edgeward.integer_is("k", "=>", 1)),
+            (ValueError, lambda: self.client.trade([], decider=self.at)),
             (EdgewardError, lambda: self.at.put("k", "v", request_id="none")),
             (EdgewardError, lambda: self.at.put("k", b"0" * (20 << 20))),
             (EdgewardError, lambda: edgeward.connect(token="none")),
