@@ -91,4 +91,16 @@ Next to try: read the backup once in place of three times, and ask no partition 
 
 At first a leader proposed the feed's terms, and then the write, in two entries. Seed 1000014 showed that an election can keep the second and put something else in place of the first.
 The partition then changed with no journal, and its groups began one version later, with no gap to tell them. The terms now travel in the entry that needs them.
-A pin's note still follows them in an entry of its own. If only that survives, the pin shows in the partition's next record.
+A pin's note has them too, with the time for its record, in place of the tick that came before it.
+
+## A lag that said too little
+
+A node counted from when it first led a partition, and nobody counted one that had no leader. So a move or a kill set the lag of an unread change back to zero.
+
+| option | verdict |
+|---|---|
+| Followers report their own backlogs | They hear of acknowledgements 10 s late, and would have to read every head after a start. Not built |
+| Fail while any node is silent | One dead node would then raise the backup's alert for as long as it is away. Not built |
+| **The state keeps each group's time, and a node says whom it can vouch for** | Built, in [`feeds/cover`](../crates/shard/src/feeds/cover.rs) |
+
+The lag may now say 10 s too much after a move, and is unknown for 10 s after a start, and while any partition has no leader. The gauge then keeps its last value.

@@ -127,27 +127,26 @@ impl Feed {
         join_all(self.nodes(&self.client.topology()).map(ask)).await.into_iter().collect()
     }
 
-    /// For how long the oldest change has waited that the group has yet to acknowledge.
-    /// It fails if a whole zone gives no answer, since that may go on with its own writes.
+    /// No change that the group has yet to acknowledge is older. After a move or an election it may say 10 s too much.
+    /// It fails while a partition has no leader, or a whole zone gives no answer, since nobody can then say.
     pub async fn lag(&self) -> Result<Duration, Error> {
         let (topology, mut answers) = (self.client.topology(), self.backlogs().await?);
         answers.retain(|(_, it)| it.waiting_partitions.is_some());
-        for zone in topology
-            .zones
-            .iter()
-            .filter(|it| self.zones.is_empty() || self.zones.contains(&it.name))
-        {
-            let mut nodes = zone.sites.iter().flat_map(|it| &it.nodes).peekable();
-            if nodes.peek().is_some()
-                && !nodes.any(|it| answers.iter().any(|(node, _)| *node == it.id))
-            {
-                return Err(Error::new(
-                    Reason::Unreachable,
-                    format!("zone {} gives no answer", zone.name),
-                ));
-            }
+        let answers = BTreeMap::from_iter(answers);
+        let zones = topology.zones.iter();
+        for zone in zones.filter(|it| self.zones.is_empty() || self.zones.contains(&it.name)) {
+            let nodes = zone.sites.iter().flat_map(|it| &it.nodes).map(|it| it.id);
+            let (heard, silent): (Vec<_>, Vec<_>) = nodes.partition(|it| answers.contains_key(it));
+            let vouches =
+                |node| silent.iter().chain([node]).all(|it| answers[node].covers.contains(it));
+            let why = match heard.is_empty() && !silent.is_empty() {
+                true => "gives no answer",
+                false if heard.iter().all(vouches) => continue,
+                false => "may have partitions with no leader",
+            };
+            return Err(Error::new(Reason::Unreachable, format!("zone {} {why}", zone.name)));
         }
-        Ok(Duration::from_millis(answers.iter().map(|(_, it)| it.lag_ms).max().unwrap_or(0)))
+        Ok(Duration::from_millis(answers.values().map(|it| it.lag_ms).max().unwrap_or(0)))
     }
 
     fn follow_topology(&mut self) -> Result<(), Error> {

@@ -62,6 +62,11 @@ pub enum Effect {
     Settle(Box<Leftover>),
     /// What it keeps for its keyspace's feed, if it leads and any group has yet to acknowledge something.
     Backlog(Option<Backlog>),
+    /// It has taken the lead, and a [`Self::Backlog`] is to follow.
+    UnseenBacklog {
+        /// Whether the last leader gave it up, and so speaks for it a little longer.
+        is_handed_over: bool,
+    },
 
     /// Give the partition [`crate::Input::Timer`] by this time.
     Wake(Instant),

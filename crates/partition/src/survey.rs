@@ -185,6 +185,11 @@ impl<'a> Survey<'a> {
             && !is_filled(member, self.core, view)
     }
 
+    /// `None` unless it is in memory.
+    pub fn state(self) -> Option<&'a edgeward_store::State> {
+        self.core.content().cached()
+    }
+
     /// About what a snapshot of it would take.
     pub fn snapshot_bytes(self) -> u64 {
         self.core.content().size().snapshot_bytes()

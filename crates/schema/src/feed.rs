@@ -84,10 +84,12 @@ pub struct Batch {
     pub waiting: Option<u32>,
     /// What those that it leads keep for all groups.
     pub kept_bytes: u64,
-    /// For how long the node has had the oldest change that the group has yet to acknowledge.
+    /// No change that the group has yet to acknowledge is older, of those that the node leads or has lately led.
     pub lag_ms: u64,
     /// The numbers of the editions of those that wait, if the poll wanted no partitions.
     pub waiting_editions: Vec<u64>,
+    /// If the poll wanted no partitions: the nodes that it vouches for, as the API's `covers`.
+    pub covers: Vec<NodeId>,
 }
 
 impl Batch {

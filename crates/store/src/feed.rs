@@ -22,6 +22,8 @@ pub struct Backlog {
     pub last: Point,
     /// The size of the records.
     pub bytes: u32,
+    /// No group lacks a record from before this time.
+    pub since_ms: u64,
 }
 
 /// What a consumer is given of one partition. It is decoded by the node that the consumer has asked.

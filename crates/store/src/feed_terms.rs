@@ -89,4 +89,8 @@ pub struct Update {
     pub positions: Vec<(GroupId, Position)>,
     /// Gives up the changes that only the hindmost groups lack, to keep within the budget.
     pub sheds: bool,
+    /// Groups that have acknowledged all from before a time, so that the next leader knows their lag.
+    pub read_until_ms: Vec<(GroupId, u64)>,
+    /// Before a note, which has no clock: the time for the record of its pin.
+    pub time_ms: u64,
 }

@@ -17,7 +17,8 @@ use crate::{Damage, RequestId, Version};
 pub(crate) struct Journal {
     revision: u64,
     has_old_values: bool,
-    groups: SmallVec<[(GroupId, Position); 1]>,
+    /// Each with a time before which it lacks no record.
+    groups: SmallVec<[(GroupId, Position, u64); 1]>,
     last: Point,
     pub(crate) records: History<Point>,
     /// Who sent the parts that trades hold here, and at which version. Their commits come from nobody.
@@ -34,7 +35,7 @@ impl Journal {
     /// Applies a command to a partition at `version`, which may begin or end its journal.
     pub(crate) fn update(
         journal: &mut Option<Box<Self>>,
-        Update { terms, positions, sheds }: Update,
+        Update { terms, positions, sheds, read_until_ms, .. }: Update,
         version: Version,
         ledger: &mut Ledger,
     ) {
@@ -51,7 +52,13 @@ impl Journal {
                     .for_each(|it| it.1 = position.clone());
             }
         }
-        let points = || it.groups.iter().map(|(_, position)| position.point);
+        for (group, until_ms) in read_until_ms {
+            it.groups
+                .iter_mut()
+                .filter(|it| it.0 == group)
+                .for_each(|it| it.2 = until_ms.max(it.2));
+        }
+        let points = || it.groups.iter().map(|(_, position, _)| position.point);
         let unwanted = match sheds {
             true => points().filter(|at| *at > it.records.oldest()).min(),
             false => points().min(),
@@ -82,8 +89,9 @@ impl Journal {
     }
 
     fn adopt(&mut self, terms: &Terms) {
-        let position = |group| self.position(group, None).unwrap_or(Position::at(self.last));
-        self.groups = terms.groups.iter().map(|group| (*group, position(*group))).collect();
+        let known = |group| self.groups.iter().find(|it| it.0 == group).cloned();
+        let entry = |&group| known(group).unwrap_or((group, Position::at(self.last), 0));
+        self.groups = terms.groups.iter().map(entry).collect();
         (self.revision, self.has_old_values) = (terms.revision, terms.has_old_values);
     }
 
@@ -101,8 +109,13 @@ impl Journal {
 
     /// `None` once every group has everything.
     pub(crate) fn backlog(&self) -> Option<Backlog> {
-        let is_owed = self.groups.iter().any(|(_, it)| *it < Position::at(self.last));
-        is_owed.then_some(Backlog { last: self.last, bytes: self.records.size() as u32 })
+        let since_ms = self.behind().map(|(_, since_ms)| since_ms).min()?;
+        Some(Backlog { last: self.last, bytes: self.records.size() as u32, since_ms })
+    }
+
+    /// The groups that lack something, each with a time before which it lacks nothing.
+    pub(crate) fn behind(&self) -> impl Iterator<Item = (GroupId, u64)> {
+        self.groups.iter().filter(|it| it.1 < Position::at(self.last)).map(|it| (it.0, it.2))
     }
 
     /// The later of the group's stored position and `acknowledged`, unless this partition never gave that out.
@@ -111,7 +124,7 @@ impl Journal {
         group: GroupId,
         acknowledged: Option<&Position>,
     ) -> Option<Position> {
-        let (_, stored) = self.groups.iter().find(|it| it.0 == group)?;
+        let (_, stored, _) = self.groups.iter().find(|it| it.0 == group)?;
         let acknowledged = acknowledged.filter(|it| it.point <= self.last);
         Some(acknowledged.map_or(stored, |it| it.max(stored)).clone())
     }
@@ -175,6 +188,8 @@ impl Journal {
         let held_for = std::mem::take(&mut self.held_for);
         let head =
             Head { kind, was_empty, held_for, time_ms, settings, author, old_values, provisional };
+        let last = Position::at(self.last);
+        self.groups.iter_mut().filter(|it| it.1 >= last).for_each(|it| it.2 = time_ms);
         self.last = match kind {
             Kind::Settings => Point { version, step: self.last.step + 1 },
             _ => version.into(),

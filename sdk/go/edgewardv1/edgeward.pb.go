@@ -2899,12 +2899,15 @@ type FeedResponse struct {
 	WaitingPartitions *uint32 `protobuf:"varint,4,opt,name=waiting_partitions,json=waitingPartitions,proto3,oneof" json:"waiting_partitions,omitempty"`
 	// What its partitions keep for all the feed's groups.
 	KeptBytes uint64 `protobuf:"varint,5,opt,name=kept_bytes,json=keptBytes,proto3" json:"kept_bytes,omitempty"`
-	// For how long that node has had the oldest change that the group has yet to acknowledge.
+	// No change that the group has yet to acknowledge is older, of the partitions that it leads or has lately led.
 	LagMs uint64 `protobuf:"varint,6,opt,name=lag_ms,json=lagMs,proto3" json:"lag_ms,omitempty"`
 	// With a lease of zero: the editions that the waiting partitions are of.
 	WaitingEditions []uint64 `protobuf:"varint,7,rep,packed,name=waiting_editions,json=waitingEditions,proto3" json:"waiting_editions,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// With a lease of zero: itself, unless a partition of its own may be in no node's lag, and then also the nodes of its
+	// zone that are down. The largest lag is the group's if each answer names itself and its zone's silent nodes.
+	Covers        []uint32 `protobuf:"varint,8,rep,packed,name=covers,proto3" json:"covers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FeedResponse) Reset() {
@@ -2982,6 +2985,13 @@ func (x *FeedResponse) GetLagMs() uint64 {
 func (x *FeedResponse) GetWaitingEditions() []uint64 {
 	if x != nil {
 		return x.WaitingEditions
+	}
+	return nil
+}
+
+func (x *FeedResponse) GetCovers() []uint32 {
+	if x != nil {
+		return x.Covers
 	}
 	return nil
 }
@@ -5992,7 +6002,7 @@ const file_edgeward_v1_edgeward_proto_rawDesc = "" +
 	"\x04node\x18\x04 \x01(\rR\x04node\x12\x18\n" +
 	"\areceipt\x18\x05 \x01(\fR\areceipt\x12\x1e\n" +
 	"\blease_ms\x18\x06 \x01(\rH\x00R\aleaseMs\x88\x01\x01B\v\n" +
-	"\t_lease_ms\"\xaf\x02\n" +
+	"\t_lease_ms\"\xc7\x02\n" +
 	"\fFeedResponse\x121\n" +
 	"\arecords\x18\x01 \x03(\v2\x17.edgeward.v1.FeedRecordR\arecords\x12\x1b\n" +
 	"\x06leader\x18\x02 \x01(\rH\x00R\x06leader\x88\x01\x01\x12\x18\n" +
@@ -6001,7 +6011,8 @@ const file_edgeward_v1_edgeward_proto_rawDesc = "" +
 	"\n" +
 	"kept_bytes\x18\x05 \x01(\x04R\tkeptBytes\x12\x15\n" +
 	"\x06lag_ms\x18\x06 \x01(\x04R\x05lagMs\x12)\n" +
-	"\x10waiting_editions\x18\a \x03(\x04R\x0fwaitingEditionsB\t\n" +
+	"\x10waiting_editions\x18\a \x03(\x04R\x0fwaitingEditions\x12\x16\n" +
+	"\x06covers\x18\b \x03(\rR\x06coversB\t\n" +
 	"\a_leaderB\x15\n" +
 	"\x13_waiting_partitions\"\xca\b\n" +
 	"\n" +

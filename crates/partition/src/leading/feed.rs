@@ -7,8 +7,8 @@ use bytes::Bytes;
 use edgeward_schema::Answer;
 use edgeward_schema::feed::Batch;
 use edgeward_schema::issued::is_registry;
-use edgeward_store::feed::{GroupId, Position, Stretch, Terms, Update};
-use edgeward_store::{Clock, Command, Party, State};
+use edgeward_store::feed::{GroupId, Position, Stretch, Terms, Update, pin_in};
+use edgeward_store::{Command, Party, State};
 
 use crate::core::Core;
 use crate::effect::Effect;
@@ -72,12 +72,7 @@ impl<'a> Feeder<'a> {
     }
 
     /// Puts the groups' positions in the log, with the catalog's terms. An [`Effect::Backlog`] follows its commit.
-    pub fn record(
-        &mut self,
-        positions: Vec<(GroupId, Position)>,
-        sheds: bool,
-        env: &mut Env,
-    ) -> Result<(), NotNow> {
+    pub fn record(&mut self, update: Update, env: &mut Env) -> Result<(), NotNow> {
         if !self.is_sure || !self.core.leader().has_room(&env.limits().log) {
             return Err(NotNow::Busy);
         }
@@ -86,7 +81,7 @@ impl<'a> Feeder<'a> {
             Some((feed, _)) => feed.terms(),
             None => Terms { revision: catalog.version, ..Terms::default() },
         };
-        propose(Update { terms, positions, sheds }, self.core, env);
+        propose(Update { terms, ..update }, self.core, env);
         Ok(())
     }
 }
@@ -96,39 +91,55 @@ impl<'a> Feeder<'a> {
 pub(super) fn terms_for(edition: &str, name: &[u8], core: &Core, env: &Env) -> Option<Vec<u8>> {
     let (feed, _) = env.view().catalog().feed(edition)?;
     let is_behind = core.content().cached().and_then(State::feed_revision) < Some(feed.revision);
-    (is_behind && !is_registry(name)).then(|| Command::encode_terms(feed.terms()))
+    (is_behind && !is_registry(name)).then(|| Command::encode_terms(feed.terms(), 0))
 }
 
-/// The entry for a command of the leader's own. Any that has a clock may expire something.
+/// The entry for a command of the leader's own. Any that has a clock may expire something, and a note may have a pin.
 pub(super) fn encode_own(command: &Command, core: &Core, env: &Env) -> Bytes {
-    let has_clock = matches!(
-        command,
-        Command::Write { .. } | Command::Tick(_) | Command::Lapse(_) | Command::Retire(_)
-    );
-    let address =
-        (has_clock && !env.view().catalog().feeds.is_empty()).then(|| core.descriptor().address());
-    match address.and_then(|it| terms_for(it.keyspace(), it.name(), core, env)) {
-        Some(terms) => [&terms[..], &command.encode()].concat().into(),
-        None => command.encode(),
+    let catalog = env.view().catalog();
+    let address = (!catalog.feeds.is_empty()).then(|| core.descriptor());
+    let terms = address.and_then(|it| match command {
+        Command::Write { .. } | Command::Tick(_) | Command::Lapse(_) | Command::Retire(_) => {
+            terms_for(it.keyspace, it.name, core, env)
+        }
+        Command::Annotate { note, .. } if !is_registry(it.name) => {
+            let is_same =
+                core.content().cached().is_some_and(|it| pin_in(it.note()) == pin_in(note));
+            let (feed, _) = catalog.feed(it.keyspace).filter(|_| !is_same)?;
+            Some(Command::encode_terms(feed.terms(), env.view().agreed_ms()))
+        }
+        _ => None,
+    });
+    terms.map_or_else(|| command.encode(), |it| [&it[..], &command.encode()].concat().into())
+}
+
+/// The lead has passed to this node, which has yet to see the state.
+pub(super) fn begin(is_handed_over: bool, core: &Core, env: &mut Env) {
+    if is_fed(core, env) {
+        env.push(Effect::UnseenBacklog { is_handed_over });
     }
 }
 
-/// A note with another pin is about to be proposed. It has no clock, so this gives its record a time.
-pub(super) fn prepare_pin(core: &mut Core, env: &mut Env) {
-    let (view, address) = (env.view(), core.descriptor().address());
-    if view.catalog().feed(address.keyspace()).is_some() {
-        let tick = Command::Tick(Clock { now_ms: view.agreed_ms(), ..Clock::default() });
-        let entry = encode_own(&tick, core, env);
-        core.replica_mut().propose(entry.into());
+/// The state has been seen for the first time.
+pub(super) fn report_first(core: &Core, env: &mut Env) {
+    if let Some(state) =
+        core.content().cached().filter(|it| it.feed_revision().is_some() || is_fed(core, env))
+    {
+        env.push(Effect::Backlog(state.backlog()));
     }
 }
 
-/// The state has changed, or has been seen for the first time.
+/// The state has changed.
 #[inline]
 pub(super) fn report(core: &Core, env: &mut Env) {
     if let Some(state) = core.content().cached().filter(|it| it.feed_revision().is_some()) {
         env.push(Effect::Backlog(state.backlog()));
     }
+}
+
+fn is_fed(core: &Core, env: &Env) -> bool {
+    let catalog = env.view().catalog();
+    !catalog.feeds.is_empty() && catalog.feed(core.descriptor().keyspace).is_some()
 }
 
 /// Says whether the group has yet to acknowledge anything, as far as the log knows, or may have more to come.

@@ -1,12 +1,17 @@
 //! What a leader answers, and when.
 
+use bytes::Bytes;
 use edgeward_partition::{Effect, Input, Priority};
 use edgeward_paxos::{Ballot, Message, Slot};
-use edgeward_schema::{Answer, Failure, Operation, PreVote};
-use edgeward_store::{Body, Finding, Found, Level, Party, RequestId, TradeStep};
+use edgeward_schema::feed::Feed;
+use edgeward_schema::{Answer, Descriptor, Failure, Operation, PreVote};
+use edgeward_store::{
+    Body, Command, Finding, Found, Level, MemoryPages, NoteHash, Party, RequestId, Retention,
+    State, TradeStep, Version,
+};
 
 use crate::group::{ALL, Group, get, start_pre_vote};
-use crate::host::{Host, member};
+use crate::host::{EPOCH_MS, Host, member};
 
 fn size_found(answer: Option<&Result<Answer, Failure>>) -> Option<usize> {
     match answer? {
@@ -180,4 +185,36 @@ fn a_leader_whose_catalog_lags_logs_no_step_of_a_trade_and_does_not_refuse_it() 
     leader.handle(Input::Request(prepare));
     group.settle(&ALL);
     assert!(matches!(group.hosts[0].answer(prepare), Some(Ok(Answer::Written(_)))));
+}
+
+/// An election may keep any entry and lose those before it, so each is applied here with no other.
+#[test]
+fn the_entry_that_changes_a_fed_partition_has_its_record_with_no_other() {
+    let pin = |_: &mut Group| Operation::Pin { site: Some("z0-s0".into()), id: None };
+    for change in [pin, |group: &mut Group| group.put("a", 1)] {
+        let mut group = Group::new();
+        let (change, leader) = (change(&mut group), &mut group.hosts[0]);
+        let keyspace = Descriptor::of(leader.partition.replica().acceptor().intents().floor())
+            .keyspace
+            .to_owned();
+        let mut feed = Feed { revision: 1, ..Feed::default() };
+        feed.add_group("stats", 1);
+        leader.set_level(4);
+        leader.change_catalog(|it| _ = it.feeds.insert(keyspace, feed));
+        let mut state = State::new(Version(0), Retention::default());
+        let (log, pages) =
+            (leader.partition.replica().acceptor().log(), &mut MemoryPages::default());
+        let note = leader.partition.survey().state().unwrap().note().to_vec().into();
+        let before = log.last();
+        state
+            .apply(&Command::Annotate { replaces: NoteHash::of(&[]), note }.encode(), pages)
+            .unwrap();
+        let key = leader.request(change);
+        group.exchange(&[0]);
+        let leader = &group.hosts[0];
+        assert!(last(leader) > before, "{:?}", leader.answer(key));
+        let entry = &leader.partition.replica().acceptor().log().get(last(leader)).unwrap().value;
+        state.apply(&Bytes::copy_from_slice(entry), pages).unwrap();
+        assert!(state.backlog().is_some_and(|it| it.since_ms >= EPOCH_MS), "it has no record");
+    }
 }

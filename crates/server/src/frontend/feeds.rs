@@ -86,6 +86,7 @@ pub(super) fn response(
         let own = stretch.records().expect("a leader has read them from checked pages");
         records.extend(own.into_iter().map(|it| record(it, &party, &may_read)));
     }
+    let covers = batch.covers.iter().copied().map(answers::number).collect();
     let (leader, Batch { waiting: waiting_partitions, kept_bytes, lag_ms, waiting_editions, .. }) =
         (leader.map(answers::number), batch);
     api::FeedResponse {
@@ -96,6 +97,7 @@ pub(super) fn response(
         kept_bytes,
         lag_ms,
         waiting_editions,
+        covers,
     }
 }
 

@@ -15,8 +15,10 @@ use edgeward_schema::feed::{Batch, MAX_BATCH_PARTITIONS};
 use edgeward_schema::{Answer, Response};
 use edgeward_store::Party;
 use edgeward_store::feed::{GroupId, Point, Position, Stretch};
+use edgeward_topology::NodeId;
 
 use super::backlogs::Backlogs;
+use super::cover::LINGER;
 use super::predecessors::Predecessors;
 use crate::partitions::Partitions;
 use crate::traffic::Traffic;
@@ -34,8 +36,10 @@ const WAITS_AT_ONCE: usize = 32;
 pub(super) struct Group {
     id: GroupId,
     acknowledged: BTreeMap<PartitionId, Position>,
-    /// The partitions that may have something to tell, and since when.
-    ready: BTreeMap<PartitionId, Instant>,
+    /// The partitions that may have something to tell, and since when by the agreed time.
+    ready: BTreeMap<PartitionId, u64>,
+    /// The same for those that it led until lately, in order, each with when it stops counting that.
+    departed: VecDeque<(Instant, u64)>,
     /// The last that was looked at, so that all get their turn.
     hand: PartitionId,
     lent: BTreeMap<PartitionId, Lent>,
@@ -43,18 +47,18 @@ pub(super) struct Group {
     loans: BTreeMap<u64, (Instant, Vec<PartitionId>)>,
     polls: VecDeque<Waiter>,
     predecessors: Predecessors,
-    /// The next batch, its size, and when it was begun.
+    /// The next batch.
     draft: Vec<(PartitionId, Party, Stretch)>,
-    draft_bytes: usize,
-    drafted_at: Instant,
+    /// Its size, and when it was begun.
+    drafted: (usize, Instant),
     rests_until: Instant,
 }
 
 struct Lent {
     /// When it became ready.
-    since: Instant,
+    since: u64,
     /// When its stretch was read, and its last point then.
-    read: (Instant, Point),
+    read: (u64, Point),
 }
 
 struct Waiter {
@@ -68,26 +72,29 @@ struct Waiter {
 impl Group {
     pub(super) fn new(id: GroupId) -> Self {
         let (acknowledged, ready, lent, loans, polls, draft) = Default::default();
-        let (hand, (draft_bytes, drafted_at, rests_until)) =
-            (PartitionId(0, 0), Default::default());
+        let (hand, (departed, drafted, rests_until)) = (PartitionId(0, 0), Default::default());
         Self {
             id,
             acknowledged,
             ready,
+            departed,
             hand,
             lent,
             loans,
             polls,
             predecessors: Predecessors::default(),
             draft,
-            draft_bytes,
-            drafted_at,
+            drafted,
             rests_until,
         }
     }
 
+    pub(super) fn id(&self) -> GroupId {
+        self.id
+    }
+
     /// The partition has records up to `last`.
-    pub(super) fn offer(&mut self, id: PartitionId, last: Point, since: Instant) {
+    pub(super) fn offer(&mut self, id: PartitionId, last: Point, since: u64) {
         if !self.lent.contains_key(&id) && !self.has_acknowledged(id, last) {
             self.ready.entry(id).or_insert(since);
         }
@@ -101,6 +108,24 @@ impl Group {
         self.ready.remove(&id);
         self.acknowledged.remove(&id);
         self.predecessors.forget(id);
+    }
+
+    /// The partition is led here no more.
+    pub(super) fn on_departed(&mut self, id: PartitionId, now: Instant) {
+        let Some(since) = self.waits_since(id) else { return };
+        // Only the oldest counts, so one that is newer and also ends sooner never will.
+        while self.departed.pop_back_if(|it| it.1 >= since).is_some() {}
+        self.departed.push_back((now + LINGER, since));
+    }
+
+    fn waits_since(&self, id: PartitionId) -> Option<u64> {
+        self.ready.get(&id).or_else(|| Some(&self.lent.get(&id)?.since)).copied()
+    }
+
+    /// A time before which it has acknowledged all of the partition, if it has acknowledged anything here.
+    pub(super) fn read_until_ms(&self, id: PartitionId, view: View) -> Option<(GroupId, u64)> {
+        let until_ms = self.waits_since(id).unwrap_or(view.agreed_ms());
+        self.acknowledged.contains_key(&id).then_some((self.id, until_ms))
     }
 
     pub(super) fn predecessors(&mut self) -> &mut Predecessors {
@@ -122,6 +147,7 @@ impl Group {
         &mut self,
         (key, consumer, lease): (RequestKey, u64, Duration),
         (feed, backlogs): (&str, &Backlogs),
+        covers: Vec<NodeId>,
         traffic: &mut Traffic,
         view: View,
     ) {
@@ -135,7 +161,8 @@ impl Group {
         if lease.is_zero() {
             let waiting = self.ready.keys().chain(self.lent.keys());
             let editions = BTreeSet::from_iter(waiting.filter_map(|id| backlogs.edition(*id)));
-            let batch = Batch { waiting_editions: Vec::from_iter(editions), ..Batch::default() };
+            let batch =
+                Batch { waiting_editions: Vec::from_iter(editions), covers, ..Batch::default() };
             self.answer(key, batch, backlogs.bytes(feed), traffic, view);
         }
         if let Some(pending) = traffic.requests().get(key) {
@@ -165,6 +192,7 @@ impl Group {
         view: View,
     ) {
         let now = view.now();
+        while self.departed.pop_front_if(|it| it.0 <= now).is_some() {}
         let ended = Vec::from_iter(self.loans.extract_if(.., |_, (until, _)| *until <= now));
         ended.into_iter().for_each(|(_, (_, ids))| self.take_back(ids, backlogs));
         self.polls.retain(|it| traffic.requests().get(it.key).is_some());
@@ -176,7 +204,7 @@ impl Group {
             self.fill(backlogs, partitions, traffic, view);
         }
         let is_complete =
-            self.ready.is_empty() || self.is_full(view) || now >= self.drafted_at + PACE;
+            self.ready.is_empty() || self.is_full(view) || now >= self.drafted.1 + PACE;
         if let Some(poll) = self.polls.pop_front_if(|_| is_complete && !self.draft.is_empty()) {
             self.rests_until = if self.ready.is_empty() { now + PACE } else { now };
             let stretches = self.take_draft();
@@ -241,17 +269,17 @@ impl Group {
         {
             return Ok(());
         }
-        let since = self.ready.remove(&id).unwrap_or(view.now());
+        let since = self.ready.remove(&id).unwrap_or(view.agreed_ms());
         match found {
             Some((_, stretch, _)) if stretch.is_empty() => self.acknowledge(id, stretch.through),
             Some((party, stretch, _)) => {
                 if self.draft.is_empty() {
-                    self.drafted_at = view.now();
+                    self.drafted.1 = view.now();
                 }
                 backlogs.on_lent(id, stretch.size());
-                self.draft_bytes += stretch.size() + party.name.len();
+                self.drafted.0 += stretch.size() + party.name.len();
                 let last = backlogs.last(id).unwrap_or(stretch.through.point);
-                self.lent.insert(id, Lent { since, read: (view.now(), last) });
+                self.lent.insert(id, Lent { since, read: (view.agreed_ms(), last) });
                 self.draft.push((id, party, stretch));
             }
             None => {}
@@ -262,12 +290,12 @@ impl Group {
     fn is_full(&self, view: View) -> bool {
         let share = ALL_BATCHES_BYTES
             / view.topology().zones().iter().map(|it| it.nodes.len()).sum::<usize>().max(1);
-        self.draft_bytes >= share.clamp(BATCH_BYTES.0, BATCH_BYTES.1)
+        self.drafted.0 >= share.clamp(BATCH_BYTES.0, BATCH_BYTES.1)
             || self.draft.len() == MAX_BATCH_PARTITIONS
     }
 
     fn take_draft(&mut self) -> Vec<(PartitionId, Party, Stretch)> {
-        self.draft_bytes = 0;
+        self.drafted.0 = 0;
         std::mem::take(&mut self.draft)
     }
 
@@ -288,8 +316,9 @@ impl Group {
         view: View,
     ) {
         let waiting = Some((self.ready.len() + self.lent.len()) as u32);
-        let oldest = self.ready.values().chain(self.lent.values().map(|it| &it.since)).min();
-        let lag_ms = oldest.map_or(0, |since| (view.now() - *since).as_millis() as u64);
+        let oldest = self.ready.values().chain(self.lent.values().map(|it| &it.since));
+        let oldest = oldest.chain(self.departed.front().map(|it| &it.1)).min();
+        let lag_ms = oldest.map_or(0, |since| view.agreed_ms().saturating_sub(*since));
         let batch = Answer::Fed(Box::new(Batch { waiting, kept_bytes, lag_ms, ..batch }));
         traffic.finish(
             key,

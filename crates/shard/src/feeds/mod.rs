@@ -5,6 +5,7 @@
 //! put in their logs. Losing it makes a group see some changes again.
 
 mod backlogs;
+mod cover;
 mod group;
 mod predecessors;
 
@@ -15,9 +16,10 @@ use edgeward_partition::{NotNow, RequestKey, feeder};
 use edgeward_paxos::PartitionId;
 use edgeward_schema::feed::{Batch, Poll};
 use edgeward_schema::{Answer, Descriptor, Failure, Health, Response};
-use edgeward_store::feed::{Backlog, GroupId};
+use edgeward_store::feed::{Backlog, GroupId, Update};
 
 use backlogs::Backlogs;
+use cover::Cover;
 use group::Group;
 
 use crate::partitions::Partitions;
@@ -36,6 +38,7 @@ pub(crate) struct Feeds {
     backlogs: Backlogs,
     /// By their keyspaces' public names.
     groups: BTreeMap<String, BTreeMap<GroupId, Group>>,
+    cover: Cover,
     catalog_version: u64,
     sheds_at: Instant,
 }
@@ -50,15 +53,32 @@ impl Feeds {
         view: View,
     ) {
         self.follow_catalog(view);
+        self.cover.on_seen(id);
+        let is_new = self.backlogs.last(id).is_none();
         let edition = || {
             let partition = partitions.table().get(id)?;
             Some(Descriptor::of(partition.replica().acceptor().intents().floor()).keyspace)
         };
-        let Some(backlog) = backlog else { return self.forget(id) };
+        let Some(backlog) = backlog else {
+            let is_led = partitions.table().get(id).is_some_and(|it| it.is_leading());
+            return self.forget(id, is_led, view.now());
+        };
         if let Some((feed, last)) = self.backlogs.update(id, backlog, edition, view) {
             let groups = self.groups.get_mut(feed).into_iter().flat_map(BTreeMap::values_mut);
-            groups.for_each(|group| group.offer(id, last, view.now()));
+            let state = is_new.then(|| partitions.table().get(id)?.survey().state()).flatten();
+            for group in groups {
+                let since_ms = match state {
+                    Some(state) => state.feed_behind_since_ms(group.id()),
+                    None => is_new.then_some(backlog.since_ms),
+                };
+                group.offer(id, last, since_ms.unwrap_or(view.agreed_ms()));
+            }
         }
+    }
+
+    /// This node has taken a partition's lead, and [`Self::on_backlog`] is to follow.
+    pub(crate) fn on_unseen(&mut self, id: PartitionId, is_handed_over: bool, view: View) {
+        self.cover.on_unseen(id, is_handed_over, view.now());
     }
 
     /// A consumer's request has reached the node that it is for.
@@ -79,7 +99,8 @@ impl Feeds {
             }
         }
         let lease = ms(poll.lease_ms.into());
-        group.on_poll((key, poll.consumer, lease), (feed, &self.backlogs), traffic, view);
+        let covers = if lease.is_zero() { self.cover.nodes(feed, view) } else { Vec::new() };
+        group.on_poll((key, poll.consumer, lease), (feed, &self.backlogs), covers, traffic, view);
     }
 
     /// The partition of the same name in an earlier edition has said whether it has anything left for a group.
@@ -110,12 +131,15 @@ impl Feeds {
 
     pub(crate) fn on_tick(
         &mut self,
+        are_all_led: bool,
         partitions: &mut Partitions,
         traffic: &mut Traffic,
         view: View,
     ) {
         self.follow_catalog(view);
-        if view.health() == Health::Unwell || partitions.disk().is_untrusted() {
+        let is_sound = view.health() != Health::Unwell && !partitions.disk().is_untrusted();
+        self.cover.on_tick(are_all_led && is_sound, view);
+        if !is_sound {
             return;
         }
         for (feed, groups) in &mut self.groups {
@@ -148,25 +172,30 @@ impl Feeds {
         traffic: &mut Traffic,
         view: View,
     ) {
-        let groups = self.groups.values().flat_map(BTreeMap::values);
-        let positions = groups.filter_map(|group| group.position_in(id)).collect();
+        let groups = || self.groups.values().flat_map(BTreeMap::values);
+        let positions = groups().filter_map(|group| group.position_in(id)).collect();
+        let read_until_ms = groups().filter_map(|group| group.read_until_ms(id, view)).collect();
+        let update = Update { positions, sheds, read_until_ms, ..Update::default() };
         let recorded = partitions.table().find(id).and_then(|index| {
-            partitions.run(index, traffic, view, |it, env| {
-                Some(feeder(it, view)?.record(positions, sheds, env))
-            })
+            partitions
+                .run(index, traffic, view, |it, env| Some(feeder(it, view)?.record(update, env)))
         });
         match recorded {
             Some(Ok(())) => {}
             Some(Err(NotNow::Busy | NotNow::Reading)) => {
                 self.backlogs.record_by(id, sheds, view.now() + ms(1000));
             }
-            None => self.forget(id),
+            None => self.forget(id, false, view.now()),
         }
     }
 
-    fn forget(&mut self, id: PartitionId) {
+    /// If it `is_led` here still, it has no backlog any more.
+    fn forget(&mut self, id: PartitionId, is_led: bool, now: Instant) {
         if self.backlogs.remove(id) {
-            self.groups.values_mut().flat_map(BTreeMap::values_mut).for_each(|it| it.forget(id));
+            for group in self.groups.values_mut().flat_map(BTreeMap::values_mut) {
+                (!is_led).then(|| group.on_departed(id, now));
+                group.forget(id);
+            }
         }
     }
 
@@ -185,7 +214,7 @@ impl Feeds {
                 let mut group = before.remove(&id).unwrap_or_else(|| Group::new(id));
                 self.backlogs
                     .delivered(name)
-                    .for_each(|(id, last)| group.offer(id, last, view.now()));
+                    .for_each(|(id, last)| group.offer(id, last, view.agreed_ms()));
                 (id, group)
             });
             self.groups.insert(name.clone(), groups.collect());

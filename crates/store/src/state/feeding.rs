@@ -22,6 +22,11 @@ impl State {
         self.contents.journal.as_ref()?.backlog()
     }
 
+    /// A time before which the group lacks no record, as far as the log says. `None` if it lacks none at all.
+    pub fn feed_behind_since_ms(&self, group: GroupId) -> Option<u64> {
+        Some(self.contents.journal.as_ref()?.behind().find(|it| it.0 == group)?.1)
+    }
+
     /// How far the group has come, if it has acknowledged that much besides what the log says.
     pub fn feed_position(
         &self,
@@ -116,9 +121,17 @@ impl Contents {
         self.feed_settings(is_new, pager)
     }
 
-    pub(super) fn set_note(&mut self, note: Box<[u8]>, pager: &mut Pager) -> Result<(), Damage> {
-        let before = std::mem::replace(&mut self.note, note);
-        self.feed_settings(pin_in(&before) != pin_in(&self.note), pager)
+    /// Only its record gets `time_ms`. The state's clock stays.
+    pub(super) fn set_note(
+        &mut self,
+        (note, time_ms): (Box<[u8]>, u64),
+        pager: &mut Pager,
+    ) -> Result<(), Damage> {
+        let (before, now_ms) = (std::mem::replace(&mut self.note, note), self.now_ms);
+        self.now_ms = now_ms.max(time_ms);
+        let fed = self.feed_settings(pin_in(&before) != pin_in(&self.note), pager);
+        self.now_ms = now_ms;
+        fed
     }
 
     /// What a restore sets comes with the keys that follow it.

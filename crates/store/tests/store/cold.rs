@@ -109,8 +109,8 @@ impl Dice {
             3 => Command::Annotate { replaces: NoteHash::of(b""), note: Bytes::new() },
             5 if !now_ms.is_multiple_of(3) => Command::Feed(feed::Update {
                 terms: feed::Terms { revision: now_ms, groups: vec![1], has_old_values: true },
-                positions: Vec::new(),
                 sheds: now_ms.is_multiple_of(2),
+                ..Default::default()
             }),
             4 | 5 => Command::KeepChanges { until_ms: now_ms + 2 * RETENTION_MS },
             roll => {

@@ -135,7 +135,11 @@ fn earlier_terms_and_positions_that_were_never_given_change_nothing() {
     let mut replica = Replica::fed();
     replica.act([put("a", "1")]);
     let ahead = Position { point: Version(3).into(), owed: Owed::Nothing };
-    replica.update(Update { terms: terms(4, &[]), positions: vec![(FAST, ahead)], sheds: false });
+    replica.update(Update {
+        terms: terms(4, &[]),
+        positions: vec![(FAST, ahead)],
+        ..Update::default()
+    });
     assert_eq!(replica.peek(FAST).0.len(), 1);
     replica.update(Update { terms: terms(6, &[FAST, 3]), ..Update::default() });
     assert_eq!((replica.peek(FAST).0.len(), replica.peek(3).0.len()), (1, 0));
@@ -207,7 +211,7 @@ fn a_write_that_has_the_terms_in_its_own_entry_is_fed_with_no_other() {
     let body = Body::encode(&actions_only([put("first", "1")])).expect("it is small");
     let write = Command::Write { id, body: body.clone(), clock };
     let entry =
-        Bytes::from([&Command::encode_terms(terms(5, &[FAST]))[..], &write.encode()].concat());
+        Bytes::from([&Command::encode_terms(terms(5, &[FAST]), 0)[..], &write.encode()].concat());
     assert!(Command::is_write(&entry) && Command::is_this_write(&entry, id, &body));
     assert_eq!((Command::level(&entry), Command::decode(&entry)), (Level::FOURTH, Some(write)));
     assert!(matches!(replica.state.apply(&entry, &mut replica.pages), Ok(Some(Ok(_)))));

@@ -580,6 +580,7 @@ namespace Edgeward.Wire
     {
         public const int RecordsField = 1;
         public const int WaitingEditionsField = 7;
+        public const int CoversField = 8;
         public T[] ReadRecords<T>(Func<ProtoReader, T> read) => _allFields.ReadAll(1, read);
         public int? Leader => _leader.Field == 2 ? _leader.Int32 : (int?)null;
         public Bytes Receipt => _receipt.Blob();
@@ -587,6 +588,7 @@ namespace Edgeward.Wire
         public long KeptBytes => _keptBytes.Integer;
         public long LagMs => _lagMs.Integer;
         public T[] ReadWaitingEditions<T>(Func<ProtoReader, T> read) => _allFields.ReadAll(7, read);
+        public T[] ReadCovers<T>(Func<ProtoReader, T> read) => _allFields.ReadAll(8, read);
         private readonly ProtoReader _leader;
         private readonly ProtoReader _receipt;
         private readonly ProtoReader _waitingPartitions;

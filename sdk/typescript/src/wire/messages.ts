@@ -878,10 +878,11 @@ export interface FeedResponse {
   keptBytes: number;
   lagMs: number;
   waitingEditions: number[];
+  covers: number[];
 }
 
 export function readFeedResponse(from: Reader): FeedResponse {
-  const it: FeedResponse = { records: [], leader: undefined, receipt: EMPTY, waitingPartitions: undefined, keptBytes: 0, lagMs: 0, waitingEditions: [] };
+  const it: FeedResponse = { records: [], leader: undefined, receipt: EMPTY, waitingPartitions: undefined, keptBytes: 0, lagMs: 0, waitingEditions: [], covers: [] };
   for (let field; (field = from.next());) {
     if (field === 1) it.records.push(from.message(readFeedRecord));
     else if (field === 2) it.leader = from.uint();
@@ -890,6 +891,7 @@ export function readFeedResponse(from: Reader): FeedResponse {
     else if (field === 5) it.keptBytes = from.uint();
     else if (field === 6) it.lagMs = from.uint();
     else if (field === 7) from.packed(() => it.waitingEditions.push(from.uint()));
+    else if (field === 8) from.packed(() => it.covers.push(from.uint()));
   }
   return it;
 }

@@ -1,7 +1,7 @@
 //! What a feed's consumers are told, through failures and restores, and who may be one.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use edgeward_client::api::feed_record::Event;
 use edgeward_client::api::{FeedRecord, FeedRequest, call};
@@ -318,4 +318,42 @@ async fn a_group_that_has_slept_through_whole_restores_gets_each_name_in_order()
             "{name}: {editions:?}"
         );
     }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_lag_is_never_less_than_the_age_of_an_unread_change_whoever_leads() {
+    let cluster = TestCluster::running(2, &[]);
+    cluster.run("keyspace alter local --feed late");
+    let client = cluster.client_at("z0-s0").await;
+    client.partition("local", "ada").put("gold", "1").await.unwrap();
+    let (feed, written) = (client.feed("local", "late"), Instant::now());
+    // It asks until it has been given a lag that is this much higher than at first.
+    let watch = async |more: Duration| {
+        let began = written.elapsed();
+        loop {
+            let age = written.elapsed();
+            assert!(age < began + PATIENCE, "nobody vouches for a lag");
+            let Ok(lag) = feed.lag().await else { continue };
+            assert!(lag + Duration::from_millis(500) > age, "{lag:?} for a change of {age:?} ago");
+            if age > began + more {
+                return;
+            }
+        }
+    };
+    let second = Duration::from_secs(1);
+    watch(second).await;
+    cluster.run("move local/ada z1-s0");
+    watch(12 * second).await;
+    let leader = client.partition("local", "ada").locate().await.unwrap().leader;
+    cluster.kill(NodeId(leader as u16)).unwrap();
+    watch(second).await;
+    let next = client.partition("local", "ada").locate().await.unwrap().leader;
+    cluster.kill(NodeId(next as u16)).unwrap();
+    let killed = Instant::now();
+    while killed.elapsed() < 2 * second {
+        let lag = feed.lag().await;
+        assert!(lag.as_ref().is_err() || lag.unwrap() + second > written.elapsed());
+    }
+    cluster.start_and_wait();
+    watch(second).await;
 }
