@@ -30,6 +30,7 @@ Reason = Literal[
     "unreachable",
     "too_many_connections",
     "not_placed",
+    "contended",
     "bad_token",
     "token_expired",
     "token_revoked",
@@ -217,6 +218,7 @@ class TransactRequest:
 class TradeRequest:
     request_id: bytes = b""
     parts: Sequence[TransactRequest] = ()
+    decider: int | None = None
 
 
 @dataclass(slots=True)
@@ -341,6 +343,7 @@ class FeedResponse:
     kept_bytes: int = 0
     lag_ms: int = 0
     waiting_editions: Sequence[int] = ()
+    covers: Sequence[int] = ()
 
 
 @dataclass(slots=True)
