@@ -75,6 +75,7 @@ Older entries use older words. [The usual names](usual-names.md) lists what each
 - [The agreed time](agreed-time.md): why one zone's wrong clocks change nothing, and what a partition must remember forgetting.
 - [Changes and expiry](changes-and-expiry.md): watches and lifetimes that cost nothing until they are used.
 - [Rewinds](rewinds.md): late parts of trades are added to a moment in place of lowering it, and silence proves nothing.
+- [Timers](timers.md): a timer is a key with its time in its name, so no command knows of it.
 - [Feeds](feeds.md): each partition keeps its own changes until they are acknowledged, in place of reading logs or shipping copies.
 - [Counts and range deletes](ranges.md): a rank that reads two pages, and why a range delete has a limit.
 - [Watching a name that has no partition](absent-watches.md): leaving nothing behind, and missing no first write.

@@ -1,5 +1,5 @@
 // Lanternfall is a very small game on Edgeward, in four scenes. Start `edgeward demo`, load the
-// variables that it prints, and run this. With the argument "sale" or "cheats" it plays that scene instead.
+// variables that it prints, and run this. With the argument "sale", "craft" or "cheats" it plays that scene instead.
 package main
 
 import (
@@ -43,6 +43,9 @@ func play(ctx context.Context) error {
 	w := world{paris, boston, time.Now().Format("20060102-150405.000")}
 	if slices.Contains(os.Args[1:], "sale") {
 		return sell(ctx, w)
+	}
+	if slices.Contains(os.Args[1:], "craft") {
+		return craft(ctx, paris)
 	}
 	if slices.Contains(os.Args[1:], "cheats") {
 		return catchCheats(ctx, paris)

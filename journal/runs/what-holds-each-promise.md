@@ -167,6 +167,7 @@ A promise is *kept* if the audit's rows beside it were, and no known issue break
 | P161 | T: `trades`, for the token; the rest only in the simulator and in `crates/store/tests` |
 | P171 | A: No answer is older than it says; T: `nearby`, `seeds_with_reads_from_nearby_keep_every_promise` |
 | P170 | A: A feed has every change, in order (`feeds`); T: `recovery::feeds` |
+| P180 | T: `recovery::timers`, the SDKs' `timers`, and the seeds' `clients/timers` |
 | P175 | A: A rewind is the state at its time (`rewinds`); T: `recovery::rewind`, `backup`'s `rewind::tests` |
 
 ## By subject

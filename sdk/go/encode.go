@@ -21,7 +21,7 @@ const (
 
 	callGet, callTransact, callTrade = 3, 7, 21
 
-	actionPut, actionDelete, actionAdd, actionGet, actionMax, actionDeleteRange = 1, 2, 3, 4, 5, 6
+	actionPut, actionDelete, actionAdd, actionGet, actionMax, actionDeleteRange, actionEnqueue = 1, 2, 3, 4, 5, 6, 7
 
 	testExists, testVersion, testValue, testInteger = 3, 4, 5, 6
 )
@@ -119,7 +119,7 @@ func appendAction(b []byte, field protowire.Number, a Action) []byte {
 	b, inner := beginMessage(b, a.kind)
 	b = appendBytes(b, 1, a.key)
 	switch a.kind {
-	case actionPut:
+	case actionPut, actionEnqueue:
 		if b = appendBytes(b, 2, a.value); a.ttl != nil {
 			b = appendVarint(b, 3, *a.ttl)
 		}

@@ -29,6 +29,7 @@ type FeedOptions struct {
 // Batch is some records of a feed. Each partition's are in order.
 type Batch struct {
 	Records []Record
+	timers  []*pb.Timer
 	receipt []byte
 	isAcked bool
 }
@@ -97,9 +98,14 @@ type FeedEdit struct {
 // It waits out moves, elections and lost connections. It ends, with an error, only when the context
 // does or a node refuses it. When the loop ends, it waits a moment for the nodes to hear what was acknowledged.
 func (c *Client) Feed(ctx context.Context, keyspace, group string, options FeedOptions) iter.Seq2[*Batch, error] {
+	return c.consume(ctx, keyspace, group, "", 0, options)
+}
+
+// consume polls for a group's records, or else for a queue's timers.
+func (c *Client) consume(ctx context.Context, keyspace, group, queue string, limit uint32, options FeedOptions) iter.Seq2[*Batch, error] {
 	return func(yield func(*Batch, error) bool) {
 		ctx, cancel := context.WithCancel(ctx)
-		f := &feed{client: c, keyspace: keyspace, group: group, FeedOptions: options, consumer: rand.Uint64(), offers: make(chan offer)}
+		f := &feed{client: c, keyspace: keyspace, group: group, queue: queue, limit: limit, FeedOptions: options, consumer: rand.Uint64(), offers: make(chan offer)}
 		defer f.polling.Wait()
 		defer cancel()
 		newNodes := time.NewTicker(newNodesPause)
@@ -126,6 +132,8 @@ type feed struct {
 	FeedOptions
 	client          *Client
 	keyspace, group string
+	queue           string
+	limit           uint32
 	consumer        uint64
 	offers          chan offer
 	// The nodes that it has begun to ask.
@@ -199,7 +207,7 @@ func (f *feed) follow(ctx context.Context, node uint32) {
 				f.send(ctx, offer{err: err})
 				return
 			}
-		case len(response.Records) > 0:
+		case len(response.Records) > 0 || len(response.Timers) > 0:
 			receipt = nil
 			next := offer{batch: batchFrom(response), done: make(chan struct{})}
 			if f.send(ctx, next) {
@@ -227,7 +235,7 @@ func (f *feed) send(ctx context.Context, next offer) bool {
 }
 
 func (f *feed) poll(ctx context.Context, node uint32, receipt []byte, leaseMs *uint32) (*pb.FeedResponse, error) {
-	request := &pb.FeedRequest{Keyspace: f.keyspace, Group: f.group, Consumer: f.consumer, Node: node, Receipt: receipt, LeaseMs: leaseMs}
+	request := &pb.FeedRequest{Keyspace: f.keyspace, Group: f.group, Queue: f.queue, Limit: f.limit, Consumer: f.consumer, Node: node, Receipt: receipt, LeaseMs: leaseMs}
 	// Under this name the client remembers which node answers.
 	route := f.client.Partition(f.keyspace, "~feed~"+strconv.Itoa(int(node)))
 	reply, err := route.callPatiently(ctx, kindWatch, stepTimeout, &pb.Call{Request: &pb.Call_Feed{Feed: request}})
@@ -238,7 +246,7 @@ func (f *feed) poll(ctx context.Context, node uint32, receipt []byte, leaseMs *u
 }
 
 func batchFrom(response *pb.FeedResponse) *Batch {
-	batch := &Batch{Records: make([]Record, len(response.Records)), receipt: response.Receipt}
+	batch := &Batch{Records: make([]Record, len(response.Records)), timers: response.Timers, receipt: response.Receipt}
 	for i, it := range response.Records {
 		record := Record{
 			Event: Event(it.Event), Partition: string(it.Partition), Edition: it.Edition, Version: it.Version,

@@ -2,6 +2,7 @@ package edgeward
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	pb "edgeward.dev/edgeward/edgewardv1"
@@ -30,7 +31,7 @@ type Condition struct {
 // Action is one step of a transaction.
 type Action struct {
 	kind protowire.Number
-	// For a range it is the start.
+	// For a range it is the start, and for a timer the queue.
 	key   string
 	value []byte
 	ttl   *uint64
@@ -127,6 +128,13 @@ func DeleteRange(keys Range, limit uint32) Action {
 // many such values refuses with [ErrResultsFull]. Read large values with [Partition.Get].
 func Get(key string) Action {
 	return Action{kind: actionGet, key: key}
+}
+
+// Enqueue sets a timer in the partition. Workers get it from [Client.Timers] once the delay has passed
+// since the time in the request's ID.
+func Enqueue(queue string, payload []byte, delay time.Duration) Action {
+	// A node would end the stream over a name that is not UTF-8, and refuses this one.
+	return Action{kind: actionEnqueue, key: strings.ToValidUTF8(queue, "?"), value: payload, ttl: millis(delay)}
 }
 
 // millis rounds up. It takes a time that has already passed as no time at all, rather than as nearly for ever.

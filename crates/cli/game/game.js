@@ -1,453 +1,461 @@
 // Generated from sdk/typescript by `npm run bundle`.
-var gt=new TextEncoder,Ks=new TextDecoder("utf-8",{fatal:!0,ignoreBOM:!0}),wt=56320,mt=/([\udc80-\udcff])/u;function E(s){
-if(typeof s=="string")return s;try{return Ks.decode(s)}catch{return Array.from(s,t=>String.fromCharCode(t<128?t:wt+t)).join(
-"")}}function yt(s){if(typeof s!="string")return s;if(!mt.test(s))return gt.encode(s);let e=s.split(mt);return Uint8Array.
-from(e.flatMap((t,n)=>n%2?t.charCodeAt(0)-wt:[...gt.encode(t)]))}var $=new Uint8Array;var P={equal:0,not_equal:1,less:2,less_or_equal:3,greater:4,greater_or_equal:5},C={change:0,gap:1,restored:2,replaced:3,
-state:4,settings:5},Mt={unknown:0,retry:1,refused:2},ie={put:0,deleted:1,partition_deleted:2},B={unspecified:0,overloaded:1,
+var wt=new TextEncoder,Ws=new TextDecoder("utf-8",{fatal:!0,ignoreBOM:!0}),xt=56320,yt=/([\udc80-\udcff])/u;function S(s){
+if(typeof s=="string")return s;try{return Ws.decode(s)}catch{return Array.from(s,t=>String.fromCharCode(t<128?t:xt+t)).join(
+"")}}function Mt(s){if(typeof s!="string")return s;if(!yt.test(s))return wt.encode(s);let e=s.split(yt);return Uint8Array.
+from(e.flatMap((t,n)=>n%2?t.charCodeAt(0)-xt:[...wt.encode(t)]))}var q=new Uint8Array;var L={equal:0,not_equal:1,less:2,less_or_equal:3,greater:4,greater_or_equal:5},P={change:0,gap:1,restored:2,replaced:3,
+state:4,settings:5},Et={unknown:0,retry:1,refused:2},ae={put:0,deleted:1,partition_deleted:2},U={unspecified:0,overloaded:1,
 not_serving:2,unavailable:3,timed_out:4,too_many_watches:5,unreachable:6,too_many_connections:7,not_placed:8,contended:9,
 bad_token:10,token_expired:11,token_revoked:12,forbidden:13,no_such_keyspace:20,no_such_partition:21,no_such_site:22,no_such_route:23,
 keyspace_exists:24,cannot_place:25,overtaken:26,pinned:27,catalog_full:28,unsafe_change:29,no_such_group:56,malformed:30,
 bad_name:31,empty_key:32,key_too_large:33,value_too_large:34,too_many_steps:35,transaction_too_large:36,request_too_large:37,
 partition_full:38,not_an_integer:39,overflow:40,results_full:41,bad_request_id:50,request_id_reused:51,request_id_from_future:52,
-request_id_expired:53,changes_gone:54,finished:55};var St=1;function Et(s,e){return s.text(1,e.token),s.text(2,e.site),s.bool(3,e.inParts),s}function $e(s,e){for(let t of e.
-calls??[])s.message(1,()=>re(s,t));return s.bool(2,e.ping),s.uint(3,e.demand),s}function kt(s,e){return s.text(1,e.keyspace),
+request_id_expired:53,changes_gone:54,finished:55};var kt=1;function _t(s,e){return s.text(1,e.token),s.text(2,e.site),s.bool(3,e.inParts),s}function Ue(s,e){for(let t of e.
+calls??[])s.message(1,()=>ce(s,t));return s.bool(2,e.ping),s.uint(3,e.demand),s}function vt(s,e){return s.text(1,e.keyspace),
 s.bytes(2,e.partition),s.bytes(3,e.key),s.bytes(4,e.value),s.uint64(5,e.version),s.text(6,e.sourceKeyspace),s.bytes(7,e.
-sourceKey),s}function re(s,e){return s.uint(1,e.tag),s.uint32(2,e.timeoutMs),"get"in e&&s.message(3,()=>js(s,e.get)),"pu\
-t"in e&&s.message(4,()=>Vs(s,e.put)),"delete"in e&&s.message(5,()=>Ws(s,e.delete)),"scan"in e&&s.message(6,()=>Ys(s,e.scan)),
-"transact"in e&&s.message(7,()=>_t(s,e.transact)),"outcome"in e&&s.message(8,()=>Xs(s,e.outcome)),"watch"in e&&s.message(
-9,()=>Zs(s,e.watch)),"createPartition"in e&&s.message(10,()=>Js(s,e.createPartition)),"deletePartition"in e&&s.message(11,
-()=>Qs(s,e.deletePartition)),"expirePartition"in e&&s.message(12,()=>en(s,e.expirePartition)),"locate"in e&&s.message(13,
-()=>tn(s,e.locate)),"move"in e&&s.message(14,()=>sn(s,e.move)),"pin"in e&&s.message(15,()=>nn(s,e.pin)),"count"in e&&s.message(
-20,()=>rn(s,e.count)),"issuePartition"in e&&s.message(17,()=>on(s,e.issuePartition)),"trade"in e&&s.message(21,()=>an(s,
-e.trade)),"feed"in e&&s.message(22,()=>cn(s,e.feed)),s.bool(16,e.trace),s}function js(s,e){return s.text(1,e.keyspace),s.
-bytes(2,e.partition),s.bytes(3,e.key),s.uint32(4,e.maxAgeMs),s.uint64(5,e.atLeast),s}function Vs(s,e){return s.text(1,e.
-keyspace),s.bytes(2,e.partition),s.bytes(3,e.requestId),s.bytes(4,e.key),s.bytes(5,e.value),s.uint(6,e.ttlMs),s}function Ws(s,e){
-return s.text(1,e.keyspace),s.bytes(2,e.partition),s.bytes(3,e.requestId),s.bytes(4,e.key),s}function Ys(s,e){return s.text(
+sourceKey),s}function ce(s,e){return s.uint(1,e.tag),s.uint32(2,e.timeoutMs),"get"in e&&s.message(3,()=>Ys(s,e.get)),"pu\
+t"in e&&s.message(4,()=>Xs(s,e.put)),"delete"in e&&s.message(5,()=>Zs(s,e.delete)),"scan"in e&&s.message(6,()=>Js(s,e.scan)),
+"transact"in e&&s.message(7,()=>bt(s,e.transact)),"outcome"in e&&s.message(8,()=>Qs(s,e.outcome)),"watch"in e&&s.message(
+9,()=>en(s,e.watch)),"createPartition"in e&&s.message(10,()=>tn(s,e.createPartition)),"deletePartition"in e&&s.message(11,
+()=>sn(s,e.deletePartition)),"expirePartition"in e&&s.message(12,()=>nn(s,e.expirePartition)),"locate"in e&&s.message(13,
+()=>rn(s,e.locate)),"move"in e&&s.message(14,()=>on(s,e.move)),"pin"in e&&s.message(15,()=>an(s,e.pin)),"count"in e&&s.message(
+20,()=>cn(s,e.count)),"issuePartition"in e&&s.message(17,()=>dn(s,e.issuePartition)),"trade"in e&&s.message(21,()=>un(s,
+e.trade)),"feed"in e&&s.message(22,()=>hn(s,e.feed)),s.bool(16,e.trace),s}function Ys(s,e){return s.text(1,e.keyspace),s.
+bytes(2,e.partition),s.bytes(3,e.key),s.uint32(4,e.maxAgeMs),s.uint64(5,e.atLeast),s}function Xs(s,e){return s.text(1,e.
+keyspace),s.bytes(2,e.partition),s.bytes(3,e.requestId),s.bytes(4,e.key),s.bytes(5,e.value),s.uint(6,e.ttlMs),s}function Zs(s,e){
+return s.text(1,e.keyspace),s.bytes(2,e.partition),s.bytes(3,e.requestId),s.bytes(4,e.key),s}function Js(s,e){return s.text(
 1,e.keyspace),s.bytes(2,e.partition),s.bytes(3,e.start),s.optionalBytes(4,e.end),s.bytes(5,e.prefix),s.uint32(6,e.limit),
-s.bool(7,e.reverse),s.uint32(8,e.maxAgeMs),s.uint64(9,e.atLeast),s}function _t(s,e){s.text(1,e.keyspace),s.bytes(2,e.partition),
-s.bytes(3,e.requestId);for(let t of e.conditions??[])s.message(4,()=>dn(s,t));for(let t of e.actions??[])s.message(5,()=>vt(
-s,t));return s}function Xs(s,e){return s.text(1,e.keyspace),s.bytes(2,e.partition),s.bytes(3,e.requestId),s}function Zs(s,e){
-return s.text(1,e.keyspace),s.bytes(2,e.partition),s.bytes(3,e.prefix),s.uint64(4,e.after),s.uint32(5,e.credit),s}function Js(s,e){
-return s.text(1,e.keyspace),s.bytes(2,e.partition),s.text(3,e.site),s}function Qs(s,e){return s.text(1,e.keyspace),s.bytes(
-2,e.partition),s.bytes(3,e.requestId),s}function en(s,e){return s.text(1,e.keyspace),s.bytes(2,e.partition),s.bytes(3,e.
-requestId),s.uint(4,e.ttlMs),s}function tn(s,e){return s.text(1,e.keyspace),s.bytes(2,e.partition),s}function sn(s,e){return s.
-text(1,e.keyspace),s.bytes(2,e.partition),s.text(3,e.site),s.uint(4,e.moveId),s}function nn(s,e){return s.text(1,e.keyspace),
-s.bytes(2,e.partition),"site"in e&&s.text(3,e.site),s.uint(4,e.moveId),s}function rn(s,e){return s.text(1,e.keyspace),s.
+s.bool(7,e.reverse),s.uint32(8,e.maxAgeMs),s.uint64(9,e.atLeast),s}function bt(s,e){s.text(1,e.keyspace),s.bytes(2,e.partition),
+s.bytes(3,e.requestId);for(let t of e.conditions??[])s.message(4,()=>fn(s,t));for(let t of e.actions??[])s.message(5,()=>At(
+s,t));return s}function Qs(s,e){return s.text(1,e.keyspace),s.bytes(2,e.partition),s.bytes(3,e.requestId),s}function en(s,e){
+return s.text(1,e.keyspace),s.bytes(2,e.partition),s.bytes(3,e.prefix),s.uint64(4,e.after),s.uint32(5,e.credit),s}function tn(s,e){
+return s.text(1,e.keyspace),s.bytes(2,e.partition),s.text(3,e.site),s}function sn(s,e){return s.text(1,e.keyspace),s.bytes(
+2,e.partition),s.bytes(3,e.requestId),s}function nn(s,e){return s.text(1,e.keyspace),s.bytes(2,e.partition),s.bytes(3,e.
+requestId),s.uint(4,e.ttlMs),s}function rn(s,e){return s.text(1,e.keyspace),s.bytes(2,e.partition),s}function on(s,e){return s.
+text(1,e.keyspace),s.bytes(2,e.partition),s.text(3,e.site),s.uint(4,e.moveId),s}function an(s,e){return s.text(1,e.keyspace),
+s.bytes(2,e.partition),"site"in e&&s.text(3,e.site),s.uint(4,e.moveId),s}function cn(s,e){return s.text(1,e.keyspace),s.
 bytes(2,e.partition),s.bytes(3,e.start),s.optionalBytes(4,e.end),s.bytes(5,e.prefix),s.uint32(6,e.maxAgeMs),s.uint64(7,e.
-atLeast),s}function on(s,e){s.text(1,e.keyspace),s.bytes(2,e.prefix),s.bytes(3,e.requestId),s.text(4,e.zone),s.uint(5,e.
-lifetimeMs);for(let t of e.actions??[])s.message(6,()=>vt(s,t));return s}function an(s,e){s.bytes(1,e.requestId);for(let t of e.
-parts??[])s.message(2,()=>_t(s,t));return s.uint32(3,e.decider),s}function cn(s,e){return s.text(1,e.keyspace),s.text(2,
-e.group),s.uint(3,e.consumer),s.uint32(4,e.node),s.bytes(5,e.receipt),s.uint32(6,e.leaseMs),s}function dn(s,e){return s.
-bytes(1,e.key),s.uint(2,e.compare),"exists"in e&&s.bool(3,e.exists),"version"in e&&s.uint64(4,e.version),"value"in e&&s.
-bytes(5,e.value),"integer"in e&&s.sint64(6,e.integer),s}function vt(s,e){return"put"in e&&s.message(1,()=>un(s,e.put)),"\
-delete"in e&&s.message(2,()=>hn(s,e.delete)),"add"in e&&s.message(3,()=>fn(s,e.add)),"get"in e&&s.message(4,()=>ln(s,e.get)),
-"max"in e&&s.message(5,()=>pn(s,e.max)),"deleteRange"in e&&s.message(6,()=>gn(s,e.deleteRange)),s}function un(s,e){return s.
-bytes(1,e.key),s.bytes(2,e.value),s.uint(3,e.ttlMs),s}function hn(s,e){return s.bytes(1,e.key),s}function fn(s,e){return s.
-bytes(1,e.key),s.sint64(2,e.delta),s}function ln(s,e){return s.bytes(1,e.key),s}function pn(s,e){return s.bytes(1,e.key),
-s.sint64(2,e.value),s}function gn(s,e){return s.bytes(1,e.start),s.optionalBytes(2,e.end),s.bytes(3,e.prefix),s.uint32(4,
-e.limit),s}function bt(s){let e={replies:[],catalogVersion:0,avoid:!1,pong:!1,callLimit:0,maxWaitMs:0,slow:!1,receiving:!1,
-minTimeMs:0,destinationLimit:0,down:[],part:$,lastPart:$,error:void 0};for(let t;t=s.next();)t===1?e.replies.push(s.message(
-mn)):t===2?e.catalogVersion=s.uint():t===3?e.avoid=s.bool():t===4?e.pong=s.bool():t===5?e.callLimit=s.uint():t===6?e.maxWaitMs=
-s.uint():t===7?e.slow=s.bool():t===8?e.receiving=s.bool():t===9?e.minTimeMs=s.uint():t===10?e.destinationLimit=s.uint():
-t===11?s.packed(()=>e.down.push(s.uint())):t===13?e.part=s.bytes():t===14?e.lastPart=s.bytes():t===15&&(e.error=s.message(
-Be));return e}function At(s){let e={keyspace:"",partition:"",key:"",value:$,version:0n,sourceKeyspace:"",sourceKey:""};for(let t;t=
-s.next();)t===1?e.keyspace=s.text():t===2?e.partition=s.text():t===3?e.key=s.text():t===4?e.value=s.bytes():t===5?e.version=
-s.uint64():t===6?e.sourceKeyspace=s.text():t===7&&(e.sourceKey=s.text());return e}function mn(s){let e={tag:0,error:void 0,
-get:void 0,write:void 0,scan:void 0,outcome:void 0,watch:void 0,location:void 0,count:void 0,issued:void 0,feed:void 0,trace:[],
-successor:void 0,more:!1};for(let t;t=s.next();)t===1?e.tag=s.uint():t===2?e.error=s.message(Be):t===3?e.get=s.message(wn):
-t===4?e.write=s.message(Ue):t===5?e.scan=s.message(yn):t===6?e.outcome=s.message(xn):t===7?e.watch=s.message(Mn):t===8?e.
-location=s.message(Sn):t===12?e.count=s.message(En):t===9?e.issued=s.message(kn):t===13?e.feed=s.message(_n):t===15?e.trace.
-push(s.message(vn)):t===14?e.successor=s.uint():t===16&&(e.more=s.bool());return e}function Be(s){let e={reason:0,fate:0,
-message:"",leader:void 0,requestId:"",retryAfterMs:0};for(let t;t=s.next();)t===1?e.reason=s.uint():t===2?e.fate=s.uint():
-t===3?e.message=s.text():t===4?e.leader=s.uint():t===5?e.requestId=s.text():t===6&&(e.retryAfterMs=s.uint());return e}function wn(s){
-let e={version:0n,leader:void 0,item:void 0,ageMs:void 0};for(let t;t=s.next();)t===1?e.version=s.uint64():t===2?e.leader=
-s.uint():t===3?e.item=s.message(oe):t===4&&(e.ageMs=s.uint());return e}function Ue(s){let e={version:0n,leader:void 0,applied:!1,
-failedCondition:void 0,results:[]};for(let t;t=s.next();)t===1?e.version=s.uint64():t===2?e.leader=s.uint():t===5?e.applied=
-s.bool():t===3?e.failedCondition=s.uint():t===4&&e.results.push(s.message(bn));return e}function yn(s){let e={version:0n,
-leader:void 0,items:[],next:void 0,ageMs:void 0};for(let t;t=s.next();)t===1?e.version=s.uint64():t===2?e.leader=s.uint():
-t===3?e.items.push(s.message(oe)):t===4?e.next=s.text():t===5&&(e.ageMs=s.uint());return e}function xn(s){let e={version:0n,
-leader:void 0,written:void 0,rejected:void 0};for(let t;t=s.next();)t===1?e.version=s.uint64():t===2?e.leader=s.uint():t===
-3?e.written=s.message(Ue):t===4&&(e.rejected=s.message(Be));return e}function Mn(s){let e={through:0n,leader:void 0,changes:[]};
-for(let t;t=s.next();)t===1?e.through=s.uint64():t===2?e.leader=s.uint():t===3&&e.changes.push(s.message(An));return e}function Sn(s){
-let e={version:0n,leader:0,site:"",zone:"",bytes:0,ballot:void 0,liveIntents:[],electionZones:[],whole:!1,pinned:void 0,
-moves:[],resultBytes:0};for(let t;t=s.next();)t===1?e.version=s.uint64():t===2?e.leader=s.uint():t===3?e.site=s.text():t===
-4?e.zone=s.text():t===5?e.bytes=s.uint():t===6?e.ballot=s.message(Tt):t===7?e.liveIntents.push(s.message(Tn)):t===8?e.electionZones.
-push(s.text()):t===9?e.whole=s.bool():t===10?e.pinned=s.text():t===11?e.moves.push(s.message(Rn)):t===12&&(e.resultBytes=
-s.uint());return e}function En(s){let e={version:0n,leader:void 0,count:0,ageMs:void 0};for(let t;t=s.next();)t===1?e.version=
-s.uint64():t===2?e.leader=s.uint():t===3?e.count=s.uint():t===4&&(e.ageMs=s.uint());return e}function kn(s){let e={partition:"",
-endsAtMs:0,write:void 0};for(let t;t=s.next();)t===1?e.partition=s.text():t===2?e.endsAtMs=s.uint():t===3&&(e.write=s.message(
-Ue));return e}function _n(s){let e={records:[],leader:void 0,receipt:$,waitingPartitions:void 0,keptBytes:0,lagMs:0,waitingEditions:[]};
-for(let t;t=s.next();)t===1?e.records.push(s.message(In)):t===2?e.leader=s.uint():t===3?e.receipt=s.bytes():t===4?e.waitingPartitions=
-s.uint():t===5?e.keptBytes=s.uint():t===6?e.lagMs=s.uint():t===7&&s.packed(()=>e.waitingEditions.push(s.uint()));return e}
-function vn(s){let e={stage:0,micros:0};for(let t;t=s.next();)t===1?e.stage=s.uint():t===2&&(e.micros=s.uint());return e}
-function oe(s){let e={key:"",value:$,version:0n,expiresAtMs:void 0};for(let t;t=s.next();)t===1?e.key=s.text():t===2?e.value=
-s.bytes():t===3?e.version=s.uint64():t===4&&(e.expiresAtMs=s.uint());return e}function bn(s){let e={existed:void 0,sum:void 0,
-got:void 0,max:void 0,deletedRange:void 0};for(let t;t=s.next();)t===1?e.existed=s.bool():t===2?e.sum=s.sint64():t===3?e.
-got=s.message(Ln):t===4?e.max=s.message(Pn):t===5&&(e.deletedRange=s.message(Cn));return e}function An(s){let e={version:0n,
-edits:[]};for(let t;t=s.next();)t===1?e.version=s.uint64():t===2&&e.edits.push(s.message(Rt));return e}function Tt(s){let e={
-generation:0,round:0,candidate:0,hop:0};for(let t;t=s.next();)t===1?e.generation=s.uint():t===2?e.round=s.uint():t===3?e.
-candidate=s.uint():t===4&&(e.hop=s.uint());return e}function Tn(s){let e={ballot:void 0,dataGroups:[],witnessGroups:[]};
-for(let t;t=s.next();)t===1?e.ballot=s.message(Tt):t===2?e.dataGroups.push(s.message(xt)):t===3&&e.witnessGroups.push(s.
-message(xt));return e}function Rn(s){let e={unixMs:0,from:0,to:0,cause:0};for(let t;t=s.next();)t===1?e.unixMs=s.uint():
-t===2?e.from=s.uint():t===3?e.to=s.uint():t===4&&(e.cause=s.uint());return e}function In(s){let e={event:0,partition:"",
-edition:0,version:0n,timeMs:0,subject:"",requestId:"",tradeId:"",partners:[],edits:[],after:0n,start:"",end:void 0,items:[],
-wasEmpty:!1,step:0,expiresAtMs:void 0,provisionalTtlMs:void 0,pinned:void 0,provisionalKeys:[],tradesSum:void 0,heldFor:0};
-for(let t;t=s.next();)t===1?e.event=s.uint():t===2?e.partition=s.text():t===3?e.edition=s.uint():t===4?e.version=s.uint64():
-t===5?e.timeMs=s.uint():t===6?e.subject=s.text():t===7?e.requestId=s.text():t===8?e.tradeId=s.text():t===9?e.partners.push(
-s.message(qn)):t===10?e.edits.push(s.message(Rt)):t===11?e.after=s.uint64():t===12?e.start=s.text():t===13?e.end=s.text():
-t===14?e.items.push(s.message(oe)):t===15?e.wasEmpty=s.bool():t===16?e.step=s.uint():t===17?e.expiresAtMs=s.uint():t===18?
-e.provisionalTtlMs=s.uint():t===19?e.pinned=s.text():t===20?e.provisionalKeys.push(s.message(Nn)):t===21?e.tradesSum=s.uint():
-t===22&&(e.heldFor=s.uint());return e}function Ln(s){let e={item:void 0};for(let t;t=s.next();)t===1&&(e.item=s.message(
-oe));return e}function Pn(s){let e={value:0n,raised:!1};for(let t;t=s.next();)t===1?e.value=s.sint64():t===2&&(e.raised=
-s.bool());return e}function Cn(s){let e={count:0,more:!1};for(let t;t=s.next();)t===1?e.count=s.uint():t===2&&(e.more=s.
-bool());return e}function Rt(s){let e={kind:0,key:"",value:$,expired:!1,expiresAtMs:void 0,oldValue:void 0,oldValueOmitted:void 0};
-for(let t;t=s.next();)t===1?e.kind=s.uint():t===2?e.key=s.text():t===3?e.value=s.bytes():t===4?e.expired=s.bool():t===5?
-e.expiresAtMs=s.uint():t===6?e.oldValue=s.bytes():t===7&&(e.oldValueOmitted=s.bool());return e}function xt(s){let e={nodes:[]};
-for(let t;t=s.next();)t===1&&s.packed(()=>e.nodes.push(s.uint()));return e}function qn(s){let e={keyspace:"",partition:""};
-for(let t;t=s.next();)t===1?e.keyspace=s.text():t===2&&(e.partition=s.text());return e}function Nn(s){let e={key:"",ttlMs:0};
-for(let t;t=s.next();)t===1?e.key=s.text():t===2&&(e.ttlMs=s.uint());return e}var w=class extends Error{name="EdgewardError";reason;fate;requestId;birthZone;retryAfterMs;constructor({reason:e,fate:t,
+atLeast),s}function dn(s,e){s.text(1,e.keyspace),s.bytes(2,e.prefix),s.bytes(3,e.requestId),s.text(4,e.zone),s.uint(5,e.
+lifetimeMs);for(let t of e.actions??[])s.message(6,()=>At(s,t));return s}function un(s,e){s.bytes(1,e.requestId);for(let t of e.
+parts??[])s.message(2,()=>bt(s,t));return s.uint32(3,e.decider),s}function hn(s,e){return s.text(1,e.keyspace),s.text(2,
+e.group),s.uint(3,e.consumer),s.uint32(4,e.node),s.bytes(5,e.receipt),s.uint32(6,e.leaseMs),s.text(7,e.queue),s.uint32(8,
+e.limit),s}function fn(s,e){return s.bytes(1,e.key),s.uint(2,e.compare),"exists"in e&&s.bool(3,e.exists),"version"in e&&
+s.uint64(4,e.version),"value"in e&&s.bytes(5,e.value),"integer"in e&&s.sint64(6,e.integer),s}function At(s,e){return"put"in
+e&&s.message(1,()=>ln(s,e.put)),"delete"in e&&s.message(2,()=>pn(s,e.delete)),"add"in e&&s.message(3,()=>gn(s,e.add)),"g\
+et"in e&&s.message(4,()=>mn(s,e.get)),"max"in e&&s.message(5,()=>wn(s,e.max)),"deleteRange"in e&&s.message(6,()=>yn(s,e.
+deleteRange)),"enqueue"in e&&s.message(7,()=>xn(s,e.enqueue)),s}function ln(s,e){return s.bytes(1,e.key),s.bytes(2,e.value),
+s.uint(3,e.ttlMs),s}function pn(s,e){return s.bytes(1,e.key),s}function gn(s,e){return s.bytes(1,e.key),s.sint64(2,e.delta),
+s}function mn(s,e){return s.bytes(1,e.key),s}function wn(s,e){return s.bytes(1,e.key),s.sint64(2,e.value),s}function yn(s,e){
+return s.bytes(1,e.start),s.optionalBytes(2,e.end),s.bytes(3,e.prefix),s.uint32(4,e.limit),s}function xn(s,e){return s.text(
+1,e.queue),s.bytes(2,e.payload),s.uint(3,e.delayMs),s}function Tt(s){let e={replies:[],catalogVersion:0,avoid:!1,pong:!1,
+callLimit:0,maxWaitMs:0,slow:!1,receiving:!1,minTimeMs:0,destinationLimit:0,down:[],part:q,lastPart:q,error:void 0};for(let t;t=
+s.next();)t===1?e.replies.push(s.message(Mn)):t===2?e.catalogVersion=s.uint():t===3?e.avoid=s.bool():t===4?e.pong=s.bool():
+t===5?e.callLimit=s.uint():t===6?e.maxWaitMs=s.uint():t===7?e.slow=s.bool():t===8?e.receiving=s.bool():t===9?e.minTimeMs=
+s.uint():t===10?e.destinationLimit=s.uint():t===11?s.packed(()=>e.down.push(s.uint())):t===13?e.part=s.bytes():t===14?e.
+lastPart=s.bytes():t===15&&(e.error=s.message(He));return e}function Rt(s){let e={keyspace:"",partition:"",key:"",value:q,
+version:0n,sourceKeyspace:"",sourceKey:""};for(let t;t=s.next();)t===1?e.keyspace=s.text():t===2?e.partition=s.text():t===
+3?e.key=s.text():t===4?e.value=s.bytes():t===5?e.version=s.uint64():t===6?e.sourceKeyspace=s.text():t===7&&(e.sourceKey=
+s.text());return e}function Mn(s){let e={tag:0,error:void 0,get:void 0,write:void 0,scan:void 0,outcome:void 0,watch:void 0,
+location:void 0,count:void 0,issued:void 0,feed:void 0,trace:[],successor:void 0,more:!1};for(let t;t=s.next();)t===1?e.
+tag=s.uint():t===2?e.error=s.message(He):t===3?e.get=s.message(Sn):t===4?e.write=s.message(Fe):t===5?e.scan=s.message(En):
+t===6?e.outcome=s.message(kn):t===7?e.watch=s.message(_n):t===8?e.location=s.message(vn):t===12?e.count=s.message(bn):t===
+9?e.issued=s.message(An):t===13?e.feed=s.message(Tn):t===15?e.trace.push(s.message(Rn)):t===14?e.successor=s.uint():t===
+16&&(e.more=s.bool());return e}function He(s){let e={reason:0,fate:0,message:"",leader:void 0,requestId:"",retryAfterMs:0};
+for(let t;t=s.next();)t===1?e.reason=s.uint():t===2?e.fate=s.uint():t===3?e.message=s.text():t===4?e.leader=s.uint():t===
+5?e.requestId=s.text():t===6&&(e.retryAfterMs=s.uint());return e}function Sn(s){let e={version:0n,leader:void 0,item:void 0,
+ageMs:void 0};for(let t;t=s.next();)t===1?e.version=s.uint64():t===2?e.leader=s.uint():t===3?e.item=s.message(de):t===4&&
+(e.ageMs=s.uint());return e}function Fe(s){let e={version:0n,leader:void 0,applied:!1,failedCondition:void 0,results:[]};
+for(let t;t=s.next();)t===1?e.version=s.uint64():t===2?e.leader=s.uint():t===5?e.applied=s.bool():t===3?e.failedCondition=
+s.uint():t===4&&e.results.push(s.message(In));return e}function En(s){let e={version:0n,leader:void 0,items:[],next:void 0,
+ageMs:void 0};for(let t;t=s.next();)t===1?e.version=s.uint64():t===2?e.leader=s.uint():t===3?e.items.push(s.message(de)):
+t===4?e.next=s.text():t===5&&(e.ageMs=s.uint());return e}function kn(s){let e={version:0n,leader:void 0,written:void 0,rejected:void 0};
+for(let t;t=s.next();)t===1?e.version=s.uint64():t===2?e.leader=s.uint():t===3?e.written=s.message(Fe):t===4&&(e.rejected=
+s.message(He));return e}function _n(s){let e={through:0n,leader:void 0,changes:[]};for(let t;t=s.next();)t===1?e.through=
+s.uint64():t===2?e.leader=s.uint():t===3&&e.changes.push(s.message(qn));return e}function vn(s){let e={version:0n,leader:0,
+site:"",zone:"",bytes:0,ballot:void 0,liveIntents:[],electionZones:[],whole:!1,pinned:void 0,moves:[],resultBytes:0};for(let t;t=
+s.next();)t===1?e.version=s.uint64():t===2?e.leader=s.uint():t===3?e.site=s.text():t===4?e.zone=s.text():t===5?e.bytes=s.
+uint():t===6?e.ballot=s.message(It):t===7?e.liveIntents.push(s.message(Ln)):t===8?e.electionZones.push(s.text()):t===9?e.
+whole=s.bool():t===10?e.pinned=s.text():t===11?e.moves.push(s.message(Pn)):t===12&&(e.resultBytes=s.uint());return e}function bn(s){
+let e={version:0n,leader:void 0,count:0,ageMs:void 0};for(let t;t=s.next();)t===1?e.version=s.uint64():t===2?e.leader=s.
+uint():t===3?e.count=s.uint():t===4&&(e.ageMs=s.uint());return e}function An(s){let e={partition:"",endsAtMs:0,write:void 0};
+for(let t;t=s.next();)t===1?e.partition=s.text():t===2?e.endsAtMs=s.uint():t===3&&(e.write=s.message(Fe));return e}function Tn(s){
+let e={records:[],leader:void 0,receipt:q,waitingPartitions:void 0,keptBytes:0,lagMs:0,waitingEditions:[],covers:[],timers:[]};
+for(let t;t=s.next();)t===1?e.records.push(s.message(Cn)):t===2?e.leader=s.uint():t===3?e.receipt=s.bytes():t===4?e.waitingPartitions=
+s.uint():t===5?e.keptBytes=s.uint():t===6?e.lagMs=s.uint():t===7?s.packed(()=>e.waitingEditions.push(s.uint())):t===8?s.
+packed(()=>e.covers.push(s.uint())):t===9&&e.timers.push(s.message(Nn));return e}function Rn(s){let e={stage:0,micros:0};
+for(let t;t=s.next();)t===1?e.stage=s.uint():t===2&&(e.micros=s.uint());return e}function de(s){let e={key:"",value:q,version:0n,
+expiresAtMs:void 0};for(let t;t=s.next();)t===1?e.key=s.text():t===2?e.value=s.bytes():t===3?e.version=s.uint64():t===4&&
+(e.expiresAtMs=s.uint());return e}function In(s){let e={existed:void 0,sum:void 0,got:void 0,max:void 0,deletedRange:void 0};
+for(let t;t=s.next();)t===1?e.existed=s.bool():t===2?e.sum=s.sint64():t===3?e.got=s.message(On):t===4?e.max=s.message(Dn):
+t===5&&(e.deletedRange=s.message($n));return e}function qn(s){let e={version:0n,edits:[]};for(let t;t=s.next();)t===1?e.
+version=s.uint64():t===2&&e.edits.push(s.message(qt));return e}function It(s){let e={generation:0,round:0,candidate:0,hop:0};
+for(let t;t=s.next();)t===1?e.generation=s.uint():t===2?e.round=s.uint():t===3?e.candidate=s.uint():t===4&&(e.hop=s.uint());
+return e}function Ln(s){let e={ballot:void 0,dataGroups:[],witnessGroups:[]};for(let t;t=s.next();)t===1?e.ballot=s.message(
+It):t===2?e.dataGroups.push(s.message(St)):t===3&&e.witnessGroups.push(s.message(St));return e}function Pn(s){let e={unixMs:0,
+from:0,to:0,cause:0};for(let t;t=s.next();)t===1?e.unixMs=s.uint():t===2?e.from=s.uint():t===3?e.to=s.uint():t===4&&(e.cause=
+s.uint());return e}function Cn(s){let e={event:0,partition:"",edition:0,version:0n,timeMs:0,subject:"",requestId:"",tradeId:"",
+partners:[],edits:[],after:0n,start:"",end:void 0,items:[],wasEmpty:!1,step:0,expiresAtMs:void 0,provisionalTtlMs:void 0,
+pinned:void 0,provisionalKeys:[],tradesSum:void 0,heldFor:0};for(let t;t=s.next();)t===1?e.event=s.uint():t===2?e.partition=
+s.text():t===3?e.edition=s.uint():t===4?e.version=s.uint64():t===5?e.timeMs=s.uint():t===6?e.subject=s.text():t===7?e.requestId=
+s.text():t===8?e.tradeId=s.text():t===9?e.partners.push(s.message(Bn)):t===10?e.edits.push(s.message(qt)):t===11?e.after=
+s.uint64():t===12?e.start=s.text():t===13?e.end=s.text():t===14?e.items.push(s.message(de)):t===15?e.wasEmpty=s.bool():t===
+16?e.step=s.uint():t===17?e.expiresAtMs=s.uint():t===18?e.provisionalTtlMs=s.uint():t===19?e.pinned=s.text():t===20?e.provisionalKeys.
+push(s.message(Un)):t===21?e.tradesSum=s.uint():t===22&&(e.heldFor=s.uint());return e}function Nn(s){let e={partition:"",
+key:"",payload:q,dueMs:0,attempt:0};for(let t;t=s.next();)t===1?e.partition=s.text():t===2?e.key=s.text():t===3?e.payload=
+s.bytes():t===4?e.dueMs=s.uint():t===5&&(e.attempt=s.uint());return e}function On(s){let e={item:void 0};for(let t;t=s.next();)
+t===1&&(e.item=s.message(de));return e}function Dn(s){let e={value:0n,raised:!1};for(let t;t=s.next();)t===1?e.value=s.sint64():
+t===2&&(e.raised=s.bool());return e}function $n(s){let e={count:0,more:!1};for(let t;t=s.next();)t===1?e.count=s.uint():
+t===2&&(e.more=s.bool());return e}function qt(s){let e={kind:0,key:"",value:q,expired:!1,expiresAtMs:void 0,oldValue:void 0,
+oldValueOmitted:void 0};for(let t;t=s.next();)t===1?e.kind=s.uint():t===2?e.key=s.text():t===3?e.value=s.bytes():t===4?e.
+expired=s.bool():t===5?e.expiresAtMs=s.uint():t===6?e.oldValue=s.bytes():t===7&&(e.oldValueOmitted=s.bool());return e}function St(s){
+let e={nodes:[]};for(let t;t=s.next();)t===1&&s.packed(()=>e.nodes.push(s.uint()));return e}function Bn(s){let e={keyspace:"",
+partition:""};for(let t;t=s.next();)t===1?e.keyspace=s.text():t===2&&(e.partition=s.text());return e}function Un(s){let e={
+key:"",ttlMs:0};for(let t;t=s.next();)t===1?e.key=s.text():t===2&&(e.ttlMs=s.uint());return e}var w=class extends Error{name="EdgewardError";reason;fate;requestId;birthZone;retryAfterMs;constructor({reason:e,fate:t,
 message:n,requestId:i,birthZone:r,retryAfterMs:o,cause:a}){super(n,a===void 0?void 0:{cause:a}),this.reason=e,this.fate=
-t,this.requestId=i,this.birthZone=r,this.retryAfterMs=o}},y=(s,e)=>({reason:s,fate:"retry",message:e}),S=(s,e)=>({reason:s,
-fate:"refused",message:e}),q=s=>({...y("aborted","the call was aborted"),cause:s.reason});function X(s,e,t){if(!(s instanceof
-w))throw s;let{reason:n,fate:i,retryAfterMs:r,cause:o}=s,{message:a,requestId:c}=s;if(i!=="unknown"){if(!e||On(n))throw s;
+t,this.requestId=i,this.birthZone=r,this.retryAfterMs=o}},y=(s,e)=>({reason:s,fate:"retry",message:e}),E=(s,e)=>({reason:s,
+fate:"refused",message:e}),C=s=>({...y("aborted","the call was aborted"),cause:s.reason});function J(s,e,t){if(!(s instanceof
+w))throw s;let{reason:n,fate:i,retryAfterMs:r,cause:o}=s,{message:a,requestId:c}=s;if(i!=="unknown"){if(!e||Hn(n))throw s;
 a+="; an earlier call with this request ID may have applied",c=e}let d={reason:n,message:a,requestId:c,birthZone:t,retryAfterMs:r,
-cause:o};throw new w({...d,fate:"unknown"})}function On(s){let e=B[s];return e>=B.unsafe_change&&e<=B.request_id_reused}
-var U=(s,e)=>s instanceof w&&s.reason===e;var ae=class{key;value;version;expiresAt;constructor(e,t,n,i){this.key=e,this.value=t,this.version=n,this.expiresAt=i}get text(){
-return E(this.value)}get integer(){let{text:e}=this;if(!/^[-+]?\d+$/.test(e))throw new SyntaxError(`${this.key} does not\
- hold an integer`);return BigInt(e)}},ce=["unknown","retry","link","admission","turn","lookup","creation","redirect","fo\
-rward","handoff","election","sync","replication","reply"];var de=class{#e;#t=new Map;#s;#i={};constructor(e){this.#e=e}onSent(e,t){this.#t.set(t,e)}onReply(e,t,n,i){let r=this.#t.
+cause:o};throw new w({...d,fate:"unknown"})}function Hn(s){let e=U[s];return e>=U.unsafe_change&&e<=U.request_id_reused}
+var H=(s,e)=>s instanceof w&&s.reason===e;var ue=class{key;value;version;expiresAt;constructor(e,t,n,i){this.key=e,this.value=t,this.version=n,this.expiresAt=i}get text(){
+return S(this.value)}get integer(){let{text:e}=this;if(!/^[-+]?\d+$/.test(e))throw new SyntaxError(`${this.key} does not\
+ hold an integer`);return BigInt(e)}},he=["unknown","retry","link","admission","turn","lookup","creation","redirect","fo\
+rward","handoff","election","sync","replication","reply"];var fe=class{#e;#t=new Map;#s;#i={};constructor(e){this.#e=e}onSent(e,t){this.#t.set(t,e)}onReply(e,t,n,i){let r=this.#t.
 get(t);if(r===void 0)return;let o=this.#s&&this.#s.at<=r?this.#s:void 0;o||(this.#i={}),this.#s={node:n,at:e},this.#n("r\
-etry",r-(o?.at??this.#e));let a=Object.values(i??{}).reduce((c,d)=>c+d,0);this.#n(i?"link":"unknown",e-r-a);for(let c of ce)
+etry",r-(o?.at??this.#e));let a=Object.values(i??{}).reduce((c,d)=>c+d,0);this.#n(i?"link":"unknown",e-r-a);for(let c of he)
 this.#n(c,i?.[c]??0)}get trace(){return this.#s&&{node:this.#s.node,stages:this.#i}}#n(e,t){t>0&&(this.#i[e]=(this.#i[e]??
-0)+t)}};var Dn=1e3,$n=2e3,Bn=500,Un=4096,Hn=4,Fn=250,He=256;function I(s,e){let t=`${s}/${e}`,n=2166136261;for(let i=0;i<t.length;i++)
-n=Math.imul(n^t.charCodeAt(i),16777619);return{keyspace:s,name:t,hash:n>>>2}}var Fe=s=>y("overloaded",`n${s} had no room\
- for the call in time`),Lt=s=>Math.floor(s/He),ue=class{serial;kind;route;place="resting";node=-1;waitingSince;leaving;destination="";#e;#t;wasRetried=!1;#s;#i=0;#n=0;#r;constructor(e,t,n){
+0)+t)}};var Fn=1e3,zn=2e3,Gn=500,Kn=4096,jn=4,Vn=250,ze=256;function I(s,e){let t=`${s}/${e}`,n=2166136261;for(let i=0;i<t.length;i++)
+n=Math.imul(n^t.charCodeAt(i),16777619);return{keyspace:s,name:t,hash:n>>>2}}var Ge=s=>y("overloaded",`n${s} had no room\
+ for the call in time`),Pt=s=>Math.floor(s/ze),le=class{serial;kind;route;place="resting";node=-1;waitingSince;leaving;destination="";#e;#t;wasRetried=!1;#s;#i=0;#n=0;#r;constructor(e,t,n){
 this.serial=t,this.kind=n.kind,this.route=n.route,this.#s=e+n.timeoutMs,this.waitingSince=e,this.#e=n,this.#t=n.onTrace&&
-this.kind!=="watch"?new de(e):void 0}get deadline(){return this.#s}get cutoff(){return this.#s-Math.min(Bn,this.#e.timeoutMs/
-10)}get mayHedgeStall(){return this.#i<=1&&this.#e.request.length<Un}get hasError(){return this.#r!==void 0}get retryNeed(){
-if(this.kind!=="watch")return this.#i<=1?"firstRetry":"laterRetry"}get backoffMs(){return Math.min(Hn*2**this.#i,Fn)}renew(e){
+this.kind!=="watch"?new fe(e):void 0}get deadline(){return this.#s}get cutoff(){return this.#s-Math.min(Gn,this.#e.timeoutMs/
+10)}get mayHedgeStall(){return this.#i<=1&&this.#e.request.length<Kn}get hasError(){return this.#r!==void 0}get retryNeed(){
+if(this.kind!=="watch")return this.#i<=1?"firstRetry":"laterRetry"}get backoffMs(){return Math.min(jn*2**this.#i,Vn)}renew(e){
 return!this.#e.isPatient||e<this.cutoff?!1:(this.#s=e+this.#e.timeoutMs,!0)}excuse(e){this.#e.isPatient&&(this.#s+=e)}hasTimeLeft(e,t){
 return this.#i>0?!0:this.#s-e>=Math.min(t,this.#e.timeoutMs*3/4)}mayHedge(e){return(this.kind==="read"||this.kind==="wri\
-te")&&e<this.cutoff}overdueAt(e){let t=e+Dn*2**(this.#i-1);return this.mayHedge(t)?t:this.deadline}beginAttempt(e,t,n){let{
-request:i,timeoutMs:r}=this.#e;e-this.waitingSince>r/2&&(this.#r??=Fe(t)),this.place="sent",this.node=t,this.#i++,this.#n++,
-this.#t?.onSent(e,this.#o);let o=this.deadline-e,a=Math.min($n,o/3)+2*n,c=Math.floor(Math.max(o-a,o/4,1));return{tag:this.#o,
+te")&&e<this.cutoff}overdueAt(e){let t=e+Fn*2**(this.#i-1);return this.mayHedge(t)?t:this.deadline}beginAttempt(e,t,n){let{
+request:i,timeoutMs:r}=this.#e;e-this.waitingSince>r/2&&(this.#r??=Ge(t)),this.place="sent",this.node=t,this.#i++,this.#n++,
+this.#t?.onSent(e,this.#o);let o=this.deadline-e,a=Math.min(zn,o/3)+2*n,c=Math.floor(Math.max(o-a,o/4,1));return{tag:this.#o,
 timeoutMs:c,request:i,isTraced:this.#t!==void 0}}onReply(e,t,{tag:n,stages:i}){return this.#t?.onReply(e,n,t,i),this.place===
 "sent"&&n===this.#o}onError(e){e.fate!=="unknown"&&this.#n--,this.#r=e}push(e){this.#e.onPush?.(e)}succeed(e){this.#a(),
 this.#e.resolve(e)}fail(e){this.abandon(this.#r??e)}abandon(e){if(this.#n>0&&(this.kind==="write"||this.kind==="placemen\
 t")){let t=e.fate==="unknown"?"":"; an attempt may yet apply",{requestId:n}=this.#e;e={...e,fate:"unknown",message:e.message+
 t,requestId:n}}else e.fate==="unknown"&&e.reason!=="request_id_expired"&&(e={...e,fate:"retry"});this.#a(),this.#e.reject(
-new w(e))}get#o(){return this.serial*He+this.#i%He}#a(){this.place="ended";let e=this.#t?.trace;e&&queueMicrotask(()=>this.#e.
-onTrace?.(e))}};var ze=8e3,zn=1024,Pt=200,Gn=1e3,Kn=3;async function*Ge(s,e){let{prefix:t,signal:n}=e,{after:i}=e;for(;;){let r=i;try{for await(let{
-through:o,changes:a}of jn(s,t,i,n)){let c=a.filter(({version:d})=>d>(i??-1n));(i===void 0||o>i)&&(i=o),(c.length>0||a.length===
+new w(e))}get#o(){return this.serial*ze+this.#i%ze}#a(){this.place="ended";let e=this.#t?.trace;e&&queueMicrotask(()=>this.#e.
+onTrace?.(e))}};var Ke=8e3,Wn=1024,Ct=200,Yn=1e3,Xn=3;async function*je(s,e){let{prefix:t,signal:n}=e,{after:i}=e;for(;;){let r=i;try{for await(let{
+through:o,changes:a}of Zn(s,t,i,n)){let c=a.filter(({version:d})=>d>(i??-1n));(i===void 0||o>i)&&(i=o),(c.length>0||a.length===
 0)&&(yield{through:i,changes:c})}}catch(o){if(!(o instanceof w)||o.reason==="aborted")throw o;if(o.fate!=="refused")await s.
-pause(Pt,n);else if(i===r)throw o}}}async function*jn(s,e,t,n){let i=[],[r,o]=[!1,()=>{}],a=u=>(i.push(u),o()),c=()=>(r=
-!0,o()),d=s.step(e,t,{signal:n,timeoutMs:ze,credit:zn,onPush:a});for(d.then(c,c);!r||i.length>0;){if(n?.aborted)throw new w(
-q(n));i.length>0?yield i.shift():await new Promise(u=>o=u)}yield await d}async function Ke(s,e,t=n=>n()){let{prefix:n,signal:i,
-maxAgeMs:r,atLeast:o}=e,a=new Map,c=h=>t(()=>s.step(n,h,{signal:i})),d=h=>t(()=>s.page({...h,prefix:n},Gn,i));if(r!==void 0||
-o!==void 0){let{version:h,items:p,next:l,ageMs:g}=await d({maxAgeMs:r,atLeast:o});if(l===void 0)return{version:h,items:new Map(
-p.map(m=>[m.key,m])),ageMs:g}}let u,f;do{let[h,p]=await Promise.all([c(),f===void 0?d({}):void 0]),l=p&&p.version>=h.through?
-p:await d({start:f});for(let g of l.items)a.set(g.key,g);for(u??=l.version;u<l.version;){let{through:g,changes:m}=await c(
-u);qt(a,m),g>u&&(u=g)}f=l.next}while(f!==void 0);return{version:u,items:a}}async function*Ct(s,e){let{prefix:t,signal:n}=e;
-for(let i=1;;i++)try{let r=await Ke(s,e,o=>je(s,n,o));e={prefix:t,signal:n},i=0,yield r;for await(let{through:o,changes:a}of Ge(
-s,{...e,after:r.version}))a.length!==0&&(r={version:o,items:qt(new Map(r.items),a)},yield r)}catch(r){if(!U(r,"changes_g\
-one")||i===Kn)throw r}}function qt(s,e){for(let t of e.flatMap(n=>n.edits))t.kind==="put"?s.set(t.key,t.item):t.kind==="\
-deleted"?s.delete(t.key):s.clear();return s}async function je(s,e,t){for(;;){try{return await t()}catch(n){if(!(n instanceof
-w&&n.fate!=="refused")||n.reason==="aborted")throw n}await s.pause(Pt,e)}}var he=0,Wn=1,Z=2,Yn=5,Xn=10,Nt=4096,Zn=1<<18,Jn=/[\ud800-\udfff]/u,N=class{#e=new Uint8Array(Nt);#t=0;get length(){return this.#t}uint(e,t){
+pause(Ct,n);else if(i===r)throw o}}}async function*Zn(s,e,t,n){let i=[],[r,o]=[!1,()=>{}],a=u=>(i.push(u),o()),c=()=>(r=
+!0,o()),d=s.step(e,t,{signal:n,timeoutMs:Ke,credit:Wn,onPush:a});for(d.then(c,c);!r||i.length>0;){if(n?.aborted)throw new w(
+C(n));i.length>0?yield i.shift():await new Promise(u=>o=u)}yield await d}async function Ve(s,e,t=n=>n()){let{prefix:n,signal:i,
+maxAgeMs:r,atLeast:o}=e,a=new Map,c=f=>t(()=>s.step(n,f,{signal:i})),d=f=>t(()=>s.page({...f,prefix:n},Yn,i));if(r!==void 0||
+o!==void 0){let{version:f,items:p,next:l,ageMs:g}=await d({maxAgeMs:r,atLeast:o});if(l===void 0)return{version:f,items:new Map(
+p.map(m=>[m.key,m])),ageMs:g}}let u,h;do{let[f,p]=await Promise.all([c(),h===void 0?d({}):void 0]),l=p&&p.version>=f.through?
+p:await d({start:h});for(let g of l.items)a.set(g.key,g);for(u??=l.version;u<l.version;){let{through:g,changes:m}=await c(
+u);Ot(a,m),g>u&&(u=g)}h=l.next}while(h!==void 0);return{version:u,items:a}}async function*Nt(s,e){let{prefix:t,signal:n}=e;
+for(let i=1;;i++)try{let r=await Ve(s,e,o=>We(s,n,o));e={prefix:t,signal:n},i=0,yield r;for await(let{through:o,changes:a}of je(
+s,{...e,after:r.version}))a.length!==0&&(r={version:o,items:Ot(new Map(r.items),a)},yield r)}catch(r){if(!H(r,"changes_g\
+one")||i===Xn)throw r}}function Ot(s,e){for(let t of e.flatMap(n=>n.edits))t.kind==="put"?s.set(t.key,t.item):t.kind==="\
+deleted"?s.delete(t.key):s.clear();return s}async function We(s,e,t){for(;;){try{return await t()}catch(n){if(!(n instanceof
+w&&n.fate!=="refused")||n.reason==="aborted")throw n}await s.pause(Ct,e)}}var pe=0,Qn=1,Q=2,ei=5,ti=10,Dt=4096,si=1<<18,ni=/[\ud800-\udfff]/u,N=class{#e=new Uint8Array(Dt);#t=0;get length(){return this.#t}uint(e,t){
 if(t===void 0)return this;if(!Number.isSafeInteger(t)||t<0)throw new RangeError(`${t} is not a whole number of zero or m\
-ore`);return this.#i(e,he),this.#n(t),this}uint32(e,t){return t===void 0?this:this.uint(e,Math.min(t,4294967295))}bool(e,t){
+ore`);return this.#i(e,pe),this.#n(t),this}uint32(e,t){return t===void 0?this:this.uint(e,Math.min(t,4294967295))}bool(e,t){
 return t===void 0?this:this.uint(e,t?1:0)}uint64(e,t){if(t===void 0)return this;if(BigInt.asUintN(64,t)!==t)throw new RangeError(
-`${t} is not a version`);for(this.#i(e,he);t>0x7fn;t>>=7n)this.#e[this.#t++]=Number(t&0x7fn)|128;return this.#e[this.#t++]=
+`${t} is not a version`);for(this.#i(e,pe);t>0x7fn;t>>=7n)this.#e[this.#t++]=Number(t&0x7fn)|128;return this.#e[this.#t++]=
 Number(t),this}sint64(e,t){if(typeof t=="number"&&!Number.isSafeInteger(t))throw new RangeError(`${t} is not a safe inte\
 ger: use a bigint`);let n=BigInt(t);if(BigInt.asIntN(64,n)!==n)throw new RangeError(`${n} is beyond 64 bits`);return this.
-uint64(e,n<<1n^n>>63n)}text(e,t){if(typeof t!="string")throw new TypeError(`expected a string, and got ${typeof t}`);if(!Jn.
-test(t))return this.bytes(e,t);throw new w(S("malformed",`${JSON.stringify(t)} is not valid Unicode`))}optionalBytes(e,t){
-return t===void 0?this:this.bytes(e,t)}bytes(e,t){if(typeof t=="string"&&this.#s(e,t))return this;let n=yt(t);if(!ArrayBuffer.
+uint64(e,n<<1n^n>>63n)}text(e,t){if(typeof t!="string")throw new TypeError(`expected a string, and got ${typeof t}`);if(!ni.
+test(t))return this.bytes(e,t);throw new w(E("malformed",`${JSON.stringify(t)} is not valid Unicode`))}optionalBytes(e,t){
+return t===void 0?this:this.bytes(e,t)}bytes(e,t){if(typeof t=="string"&&this.#s(e,t))return this;let n=Mt(t);if(!ArrayBuffer.
 isView(n)||n.BYTES_PER_ELEMENT!==1)throw new TypeError(`expected a string or a Uint8Array, and got ${typeof t}`);return this.#i(
-e,Z),this.#n(n.length),this.raw(n)}raw(e){return this.#r(e.length),this.#e.set(e,this.#t),this.#t+=e.length,this}message(e,t){
-this.#i(e,Z);let n=++this.#t;t(this);let i=this.#t-n,r=0;for(let o=i>>>7;o>0;o>>>=7)r++;return r>0&&(this.#r(r),this.#e.
+e,Q),this.#n(n.length),this.raw(n)}raw(e){return this.#r(e.length),this.#e.set(e,this.#t),this.#t+=e.length,this}message(e,t){
+this.#i(e,Q);let n=++this.#t;t(this);let i=this.#t-n,r=0;for(let o=i>>>7;o>0;o>>>=7)r++;return r>0&&(this.#r(r),this.#e.
 copyWithin(n+r,n,n+i)),this.#t=n-1,this.#n(i),this.#t+=i,this}take(){let e=this.#e.slice(0,this.#t);return this.clear(),
-e}clear(){this.#t=0,this.#e.length>Zn&&(this.#e=new Uint8Array(Nt))}#s(e,t){if(t.length>127)return!1;let n=this.#t;this.#i(
-e,Z),this.#n(t.length),this.#r(t.length);for(let i=0;i<t.length;i++){let r=t.charCodeAt(i);if(r>127)return this.#t=n,!1;
-this.#e[this.#t++]=r}return!0}#i(e,t){this.#r(2*Xn),this.#n(e<<3|t)}#n(e){for(;e>127;e=Math.floor(e/128))this.#e[this.#t++]=
+e}clear(){this.#t=0,this.#e.length>si&&(this.#e=new Uint8Array(Dt))}#s(e,t){if(t.length>127)return!1;let n=this.#t;this.#i(
+e,Q),this.#n(t.length),this.#r(t.length);for(let i=0;i<t.length;i++){let r=t.charCodeAt(i);if(r>127)return this.#t=n,!1;
+this.#e[this.#t++]=r}return!0}#i(e,t){this.#r(2*ti),this.#n(e<<3|t)}#n(e){for(;e>127;e=Math.floor(e/128))this.#e[this.#t++]=
 e%128|128;this.#e[this.#t++]=e}#r(e){if(this.#t+e<=this.#e.length)return;let t=new Uint8Array(Math.max(2*this.#e.length,
-this.#t+e));t.set(this.#e),this.#e=t}},Ve=new N;function J(s){return Ve.clear(),s(Ve),Ve.take()}var H=class{#e;#t=0;#s;#i=-1;#n=he;constructor(e){
+this.#t+e));t.set(this.#e),this.#e=t}},Ye=new N;function ee(s){return Ye.clear(),s(Ye),Ye.take()}var F=class{#e;#t=0;#s;#i=-1;#n=pe;constructor(e){
 this.#e=new Uint8Array(e.buffer,e.byteOffset,e.length),this.#s=e.length}next(){if(this.#t===this.#i&&this.#r(),this.#t===
 this.#s)return 0;let e=this.uint();if(e<8||e>4294967295)throw new RangeError("a field has no valid number");return this.#n=
 e&7,this.#i=this.#t,e>>>3}uint(){for(let e=0,t=1;t<2**64;t*=128){let n=this.#e[this.#o(1)];if(e+=(n&127)*t,n<128)return e}
 throw new RangeError("an integer is too long")}bool(){return this.uint()!==0}uint64(){let e=this.#t,t=this.uint();return Number.
 isSafeInteger(t)?BigInt(t):this.#e.subarray(e,this.#t).reduceRight((i,r)=>i<<7n|BigInt(r&127),0n)}sint64(){let e=this.uint64();
-return e>>1n^-(e&1n)}bytes(){return this.#e.slice(this.#o(this.uint()),this.#t)}text(){return E(this.#e.subarray(this.#o(
+return e>>1n^-(e&1n)}bytes(){return this.#e.slice(this.#o(this.uint()),this.#t)}text(){return S(this.#e.subarray(this.#o(
 this.uint()),this.#t))}message(e){let t=this.#s,n=this.#o(this.uint()),i=this.#t;this.#t=n,this.#s=i;let r=e(this);return this.#t=
-i,this.#s=t,r}packed(e){if(this.#n!==Z)return e();this.message(()=>{for(;this.#t<this.#s;)e()})}#r(){if(this.#n===he)this.
-uint();else if(this.#n===Z)this.#o(this.uint());else if(this.#n===Wn)this.#o(8);else if(this.#n===Yn)this.#o(4);else throw new RangeError(
+i,this.#s=t,r}packed(e){if(this.#n!==Q)return e();this.message(()=>{for(;this.#t<this.#s;)e()})}#r(){if(this.#n===pe)this.
+uint();else if(this.#n===Q)this.#o(this.uint());else if(this.#n===Qn)this.#o(8);else if(this.#n===ei)this.#o(4);else throw new RangeError(
 "a field has an unknown type")}#o(e){if(e>this.#s-this.#t)throw new RangeError("the message is cut short");return this.#t+=
-e,this.#t-e}};var Qn=(8<<20)-128,ei=65472,ti={"==":P.equal,"!=":P.not_equal,"<":P.less,"<=":P.less_or_equal,">":P.greater,">=":P.greater_or_equal};
-function x(s){let e=J(t=>re(t,s));if(e.length>Qn)throw new w(S("request_too_large",`${e.length} bytes are too many`));return e}
-var Ot=({keyspace:s,name:e},t,n={})=>x({get:{keyspace:s,partition:e,key:t,...Ye(n)}}),We=({keyspace:s,name:e},t,n,i)=>x(
-{scan:{keyspace:s,partition:e,limit:n,reverse:i,...Ze(t),...Ye(t)}}),Dt=({keyspace:s,name:e},t)=>x({count:{keyspace:s,partition:e,
-...Ze(t),...Ye(t)}});function Ye({maxAgeMs:s,atLeast:e}){if(s!==void 0&&!(s>=0))throw new RangeError("maxAgeMs is 0 or m\
-ore");return{maxAgeMs:s&&Math.min(Math.floor(s),2**32-1),atLeast:e}}var $t=({keyspace:s,name:e},t)=>x({outcome:{keyspace:s,
-partition:e,requestId:t}}),Bt=({keyspace:s,name:e},t="",n,i)=>x({watch:{keyspace:s,partition:e,prefix:t,after:n,credit:i}}),
-Ut=s=>x({feed:s}),Ht=({keyspace:s,name:e},t,n,i,r)=>x({put:{keyspace:s,partition:e,requestId:t,key:n,value:i,ttlMs:le(r)}}),
-Ft=({keyspace:s,name:e},t,n)=>x({delete:{keyspace:s,partition:e,requestId:t,key:n}});function zt({keyspace:s,name:e},t,n,i){
-Qe(n.length+i.length);let[r,o]=[n.map(ss),i.map(Je)];return x({transact:{keyspace:s,partition:e,requestId:t,conditions:r,
-actions:o}})}function fe(s,e,t){let n=e.map(r=>({keyspace:r.in.keyspace,partition:r.in.name,requestId:"",conditions:(r.when??
-[]).map(ss),actions:(r.do??[]).map(Je)}));if(Qe(n.reduce((r,o)=>r+1+o.conditions.length+o.actions.length,0)),!t)return x(
+e,this.#t-e}};var ii=(8<<20)-128,ri=65472,oi={"==":L.equal,"!=":L.not_equal,"<":L.less,"<=":L.less_or_equal,">":L.greater,">=":L.greater_or_equal};
+function x(s){let e=ee(t=>ce(t,s));if(e.length>ii)throw new w(E("request_too_large",`${e.length} bytes are too many`));return e}
+var $t=({keyspace:s,name:e},t,n={})=>x({get:{keyspace:s,partition:e,key:t,...Ze(n)}}),Xe=({keyspace:s,name:e},t,n,i)=>x(
+{scan:{keyspace:s,partition:e,limit:n,reverse:i,...Qe(t),...Ze(t)}}),Bt=({keyspace:s,name:e},t)=>x({count:{keyspace:s,partition:e,
+...Qe(t),...Ze(t)}});function Ze({maxAgeMs:s,atLeast:e}){if(s!==void 0&&!(s>=0))throw new RangeError("maxAgeMs is 0 or m\
+ore");return{maxAgeMs:s&&Math.min(Math.floor(s),2**32-1),atLeast:e}}var Ut=({keyspace:s,name:e},t)=>x({outcome:{keyspace:s,
+partition:e,requestId:t}}),Ht=({keyspace:s,name:e},t="",n,i)=>x({watch:{keyspace:s,partition:e,prefix:t,after:n,credit:i}}),
+Ft=s=>x({feed:s}),zt=({keyspace:s,name:e},t,n,i,r)=>x({put:{keyspace:s,partition:e,requestId:t,key:n,value:i,ttlMs:te(r)}}),
+Gt=({keyspace:s,name:e},t,n)=>x({delete:{keyspace:s,partition:e,requestId:t,key:n}});function Kt({keyspace:s,name:e},t,n,i){
+tt(n.length+i.length);let[r,o]=[n.map(is),i.map(et)];return x({transact:{keyspace:s,partition:e,requestId:t,conditions:r,
+actions:o}})}function ge(s,e,t){let n=e.map(r=>({keyspace:r.in.keyspace,partition:r.in.name,requestId:"",conditions:(r.when??
+[]).map(is),actions:(r.do??[]).map(et)}));if(tt(n.reduce((r,o)=>r+1+o.conditions.length+o.actions.length,0)),!t)return x(
 {trade:{requestId:s,parts:n}});let i=e.findIndex(r=>r.in.keyspace===t.keyspace&&r.in.name===t.name);return x({trade:{requestId:s,
-parts:n,decider:i<0?e.length:i}})}function Gt({keyspace:s,name:e},t,n,i,r){Qe(r.length);let[o,a]=[le(i),r.map(Je)];return x(
-{issuePartition:{keyspace:s,prefix:e,requestId:t,zone:n,lifetimeMs:o,actions:a}})}var Kt=({keyspace:s,name:e},t)=>x({deletePartition:{
-keyspace:s,partition:e,requestId:t}}),jt=({keyspace:s,name:e},t,n)=>x({expirePartition:{keyspace:s,partition:e,requestId:t,
-ttlMs:le(n)}}),Vt=({keyspace:s,name:e},t)=>x({createPartition:{keyspace:s,partition:e,site:t}}),Wt=({keyspace:s,name:e})=>x(
-{locate:{keyspace:s,partition:e}}),Xe=()=>1+Math.floor(Math.random()*2**52),Yt=({keyspace:s,name:e},t)=>x({move:{keyspace:s,
-partition:e,site:t,moveId:Xe()}}),Xt=({keyspace:s,name:e},t)=>x({pin:{keyspace:s,partition:e,site:t,moveId:Xe()}}),Zt=({
-keyspace:s,name:e})=>x({pin:{keyspace:s,partition:e,moveId:Xe()}}),Jt=(s,e,t)=>J(n=>Et(n,{token:s,site:e,inParts:t}));function Qt(s,{
-tag:e,timeoutMs:t,request:n,isTraced:i}){s.message(St,r=>re(r,{tag:e,timeoutMs:t,trace:i||void 0}).raw(n))}var es=s=>$e(
-s,{ping:!0}),ts=(s,e)=>$e(s,{demand:e}),Ze=({start:s="",end:e,prefix:t=""})=>({start:s,end:e,prefix:t});function ss(s){let{
-key:e}=s;if(s.test==="exists")return{key:e,exists:s.exists};let t=ti[s.is];if(t===void 0)throw new RangeError(`${s.is} i\
+parts:n,decider:i<0?e.length:i}})}function jt({keyspace:s,name:e},t,n,i,r){tt(r.length);let[o,a]=[te(i),r.map(et)];return x(
+{issuePartition:{keyspace:s,prefix:e,requestId:t,zone:n,lifetimeMs:o,actions:a}})}var Vt=({keyspace:s,name:e},t)=>x({deletePartition:{
+keyspace:s,partition:e,requestId:t}}),Wt=({keyspace:s,name:e},t,n)=>x({expirePartition:{keyspace:s,partition:e,requestId:t,
+ttlMs:te(n)}}),Yt=({keyspace:s,name:e},t)=>x({createPartition:{keyspace:s,partition:e,site:t}}),Xt=({keyspace:s,name:e})=>x(
+{locate:{keyspace:s,partition:e}}),Je=()=>1+Math.floor(Math.random()*2**52),Zt=({keyspace:s,name:e},t)=>x({move:{keyspace:s,
+partition:e,site:t,moveId:Je()}}),Jt=({keyspace:s,name:e},t)=>x({pin:{keyspace:s,partition:e,site:t,moveId:Je()}}),Qt=({
+keyspace:s,name:e})=>x({pin:{keyspace:s,partition:e,moveId:Je()}}),es=(s,e,t)=>ee(n=>_t(n,{token:s,site:e,inParts:t}));function ts(s,{
+tag:e,timeoutMs:t,request:n,isTraced:i}){s.message(kt,r=>ce(r,{tag:e,timeoutMs:t,trace:i||void 0}).raw(n))}var ss=s=>Ue(
+s,{ping:!0}),ns=(s,e)=>Ue(s,{demand:e}),Qe=({start:s="",end:e,prefix:t=""})=>({start:s,end:e,prefix:t});function is(s){let{
+key:e}=s;if(s.test==="exists")return{key:e,exists:s.exists};let t=oi[s.is];if(t===void 0)throw new RangeError(`${s.is} i\
 s not a comparison`);switch(s.test){case"version":return{key:e,compare:t,version:s.operand};case"value":return{key:e,compare:t,
-value:s.operand};case"integer":return{key:e,compare:t,integer:s.operand}}}function Je(s){switch(s.kind){case"put":return{
-put:{key:s.key,value:s.value,ttlMs:le(s.ttlMs)}};case"remove":return{delete:s};case"add":return{add:s};case"get":return{
-get:s};case"max":return{max:s};case"removeRange":return{deleteRange:{limit:si(s.limit),...Ze(s)}}}}function Qe(s){if(!(s<=
-ei))throw new w(S("too_many_steps",`${s} steps are too many`))}function le(s){if(s!==void 0){if(typeof s!="number"||s<0)
-throw new RangeError(`${s} is not a time in milliseconds`);return Math.ceil(s)}}function si(s){if(s===void 0||typeof s==
-"number"&&s>=1)return s;throw new RangeError(`${s} is not a limit: it must be at least 1`)}var ni=2e3;async function*ns(s,e,t,{zones:n,leaseMs:i,signal:r}){if(i!==void 0&&!(i>=1))throw new RangeError("leaseMs is\
+value:s.operand};case"integer":return{key:e,compare:t,integer:s.operand}}}function et(s){switch(s.kind){case"put":return{
+put:{key:s.key,value:s.value,ttlMs:te(s.ttlMs)}};case"remove":return{delete:s};case"add":return{add:s};case"get":return{
+get:s};case"max":return{max:s};case"enqueue":return{enqueue:{...s,delayMs:te(s.delayMs)}};case"removeRange":return{deleteRange:{
+limit:ai(s.limit),...Qe(s)}}}}function tt(s){if(!(s<=ri))throw new w(E("too_many_steps",`${s} steps are too many`))}function te(s){
+if(s!==void 0){if(typeof s!="number"||s<0)throw new RangeError(`${s} is not a time in milliseconds`);return Math.ceil(s)}}
+function ai(s){if(s===void 0||typeof s=="number"&&s>=1)return s;throw new RangeError(`${s} is not a limit: it must be at\
+ least 1`)}var ci=2e3;async function*me(s,e,t,{zones:n,leaseMs:i,signal:r}){if(i!==void 0&&!(i>=1))throw new RangeError("leaseMs is\
  not a time");let o=new AbortController,a=r?AbortSignal.any([r,o.signal]):o.signal,c=Math.floor(Math.random()*Number.MAX_SAFE_INTEGER),
-d=new Map,u=[],f=()=>{},h=(l,g,m={})=>{let M={keyspace:e,group:t,consumer:c,node:l,receipt:d.get(l)??"",leaseMs:g};return s.
-call("watch",I(e,`~feed~${l}`),Ut(M),m)},p=l=>{if(!s.topology.nodes.has(l))return void d.delete(l);je(s,a,()=>h(l,i&&Math.
-ceil(i),{signal:a,timeoutMs:ze})).then(m=>u.push({...m,node:l}),m=>u.push({error:m})).then(()=>f())};try{for(let l;;){if(l!==
-s.topology){l=s.topology;for(let L of ii(s,n).filter(Gs=>!d.has(Gs)))d.set(L,void 0),p(L)}for(;u.length===0;)await new Promise(
-L=>f=L);let g=u.shift();if("error"in g)throw g.error;let{node:m,records:M,receipt:R}=g;d.set(m,void 0),M.length>0&&(yield{
-records:M,ack:()=>{d.set(m,R)}}),p(m)}}finally{o.abort();let l=g=>h(g,0,{timeoutMs:ni,isPatient:!1});await Promise.allSettled(
-[...d.keys()].map(l))}}function ii(s,e=[]){let t=[...s.topology.nodes.values()],n=e.find(i=>!t.some(r=>r.zone===i));if(n!==
-void 0)throw new w(S("no_such_site",`there is no zone named "${n}"`));return t.filter(i=>e.length===0||e.includes(i.zone)).
-map(i=>i.id)}var pe=class{#e;#t=new Map;#s=new Map;#i=()=>{};#n=!1;constructor(e){this.#e=e}set(e){let t=new Set(this.#n?[]:Array.from(
-e,n=>E(n)));for(let[n,{leaving:i}]of this.#t)t.has(n)||(this.#t.delete(n),this.#s.delete(n),i.abort());for(let n of t){if(this.#t.
+d=new Map,u=[],h=()=>{},f=(l,g,m={})=>{let M={keyspace:e,...t,consumer:c,node:l,receipt:d.get(l)??"",leaseMs:g};return s.
+call("watch",I(e,`~feed~${l}`),Ft(M),m)},p=l=>{if(!s.topology.nodes.has(l))return void d.delete(l);We(s,a,()=>f(l,i&&Math.
+ceil(i),{signal:a,timeoutMs:Ke})).then(m=>u.push({...m,node:l}),m=>u.push({error:m})).then(()=>h())};try{for(let l;;){if(l!==
+s.topology){l=s.topology;for(let oe of di(s,n).filter(Vs=>!d.has(Vs)))d.set(oe,void 0),p(oe)}for(;u.length===0;)await new Promise(
+oe=>h=oe);let g=u.shift();if("error"in g)throw g.error;let{node:m,records:M,timers:T,receipt:re}=g;d.set(m,void 0);let js=()=>{
+d.set(m,re)};M.length+T.length>0&&(yield{records:M,timers:T,ack:js}),p(m)}}finally{o.abort();let l=g=>f(g,0,{timeoutMs:ci,
+isPatient:!1});await Promise.allSettled([...d.keys()].map(l))}}function di(s,e=[]){let t=[...s.topology.nodes.values()],
+n=e.find(i=>!t.some(r=>r.zone===i));if(n!==void 0)throw new w(E("no_such_site",`there is no zone named "${n}"`));return t.
+filter(i=>e.length===0||e.includes(i.zone)).map(i=>i.id)}var O=s=>({test:"exists",key:s,exists:!0}),D=s=>({test:"exists",key:s,exists:!1});function rs(s,e,t){return{test:"versio\
+n",key:s,is:e,operand:t}}function z(s,e,t){return{kind:"put",key:s,value:e,ttlMs:t?.ttlMs}}var $=s=>({kind:"remove",key:s}),os=(s,e)=>({kind:"add",
+key:s,delta:e});function as({name:s,...e}){return ee(t=>vt(t,{...e,partition:s}))}function cs(s){let{partition:e,...t}=Rt(new F(s));return{
+...t,name:e}}var xe="~transfer/out/",we="~transfer/in/";async function ds(s,e,t){let{id:n,source:i,destination:r,value:o}=s,a=[O(we+n),
+D(e)],c=await ye(r.transact([$(we+n),z(e,o)],{...t,when:a}));return c?.applied===!1&&c.failedCondition===1?"blocked":(await ye(
+i.delete(xe+n,t)),c?void 0:"destination_finished")}async function us(s,e){let t=0;for await(let{id:n,record:i}of nt(s,we,
+e)){let r=s.sibling(i);if((await ye(r.get(i.key,e)))?.version===i.version)continue;let a=r.get(xe+n,e).then(c=>!c);await ye(
+a)&&(await s.delete(we+n,e),t++)}return t}async function*nt(s,e,t){for await(let{key:n,value:i}of s.scan({...t,prefix:e})){
+let r;try{r=cs(i)}catch{throw new w(E("malformed",`${n} in ${s} is not a transfer's record`))}yield{id:n.slice(e.length),
+record:r}}}function ye(s){return s.catch(e=>H(e,"finished")?void 0:Promise.reject(e))}var G="~transfer/held/",it="~transfer/done/",hi=6e5,fi={missing:"the item is not in the source, or changed while the tra\
+nsfer began",occupied:"the destination's key is in use",not_begun:"the transfer did not begin",blocked:"the destination'\
+s key came into use: free it, or finish the transfer with another",destination_finished:"the destination has finished, a\
+nd takes no item",interrupted:"the transfer was interrupted, so finish the source's unfinished transfers"},K=class extends Error{name="\
+TransferError";reason;constructor(e,t){super(fi[e]+(t?`: ${t.message}`:""),t&&{cause:t}),this.reason=e}},Me=class{id;source;sourceKey;destination;key;value;constructor(e,t,n){
+let{keyspace:i,name:r,sourceKeyspace:o,sourceKey:a}=n;this.id=e,this.source=t,this.sourceKey=a||void 0,this.value=n.value,
+!a||o===t.keyspace?[this.destination,this.key]=[t.sibling(n),n.key]:i===o?[this.destination,this.key]=[t.sibling({keyspace:t.
+keyspace,name:r}),n.key]:[this.destination,this.key]=[t,a]}async finish({as:e=this.key,...t}={}){let n=Se(t),r=await(this.
+sourceKey?this.#e(S(e),this.sourceKey,n):ds(this,e,n)).catch(rt("interrupted"));if(r)throw new K(r)}async#e(e,t,n){let i="\
+blocked";try{if((await this.#t(this.destination,e,"delivered",n)).applied)return}catch(a){if(!H(a,"finished"))throw a;await this.#t(
+this.source,t,"returned",n),i="destination_finished"}if(await this.source.get(G+this.id,n))return i;let r=await this.source.
+get(it+this.id,n);if(r)return r.text==="delivered"?void 0:"destination_finished";let o="the source has neither the parce\
+l nor its receipt";throw new w({reason:"request_id_expired",fate:"unknown",message:o})}#t(e,t,n,i){let r=z(it+this.id,n,
+{ttlMs:hi}),o={when:[O(G+this.id)],do:[$(G+this.id),r]};return ys(this.source,o,e,ms(t,this.value),i)}};async function hs(s,e,t,n){
+let i=await s.get(e,n).catch(rt("not_begun"));if(!i)throw new K("missing");await ws(s,gs(i),t,ms(n.as??i.key,i.value),n)}
+async function fs(s,e,t,n){let i=s.newRequestId(),r={keyspace:t.keyspace,name:t.name,key:S(n.as??e.key),value:Uint8Array.
+from(e.value),sourceKeyspace:s.keyspace,sourceKey:e.key},o=gs(e);return o.when.push(D(G+i),D(it+i)),o.do.push(z(G+i,as(r))),
+await ws(s,o,t,{when:[D(r.key)],do:[]},n),new Me(i,s,r)}async function ls(s,e){let[t,n]=[[],Se(e)];for(let i of[xe,G])for await(let{
+id:r,record:o}of nt(s,i,n))t.push(new Me(r,s,o));return t}function ps(s,e){return us(s,Se(e))}function gs({key:s,version:e}){
+return{when:[O(s),rs(s,"==",e)],do:[$(s)]}}function ms(s,e){return{when:[D(s)],do:[z(s,e)]}}async function ws(s,e,t,n,i){
+let r=await ys(s,e,t,n,Se(i)).catch(o=>rt(o?.fate==="unknown"?"interrupted":"not_begun")(o));if(!r.applied)throw new K(r.
+failedCondition<e.when.length?"missing":"occupied")}function ys(s,e,t,n,i){let r=s.keyspace===t.keyspace&&s.name===t.name?
+[{in:s,when:[...e.when,...n.when],do:[...e.do,...n.do]}]:[{in:s,...e},{in:t,...n}];return s.trade(r,i)}var Se=({signal:s,
+timeoutMs:e,onTrace:t})=>({signal:s,timeoutMs:e,onTrace:t});function rt(s){return e=>{throw e instanceof w?new K(s,e):e}}var pi=1e3,j=class s{keyspace;name;#e;#t;constructor(e,t,n){this.keyspace=t,this.name=n,this.#e=e,this.#t=I(t,n)}toString(){
+return this.#t.name}async get(e,t){return(await this.lookUp(e,t)).item}async lookUp(e,t){return this.#n("read",$t(this,e,
+t),t)}scan(e={}){return this.#s(B(e))}async*#s(e){let{limit:t=1/0,start:n,end:i,atLeast:r}=e;for(;t>0;){let o=Math.min(t,
+pi),{items:a,next:c,version:d,ageMs:u}=await this.page({...e,start:n,end:i,limit:o,atLeast:r});if(u!==void 0&&(r=d),yield*a,
+c===void 0)return;t-=a.length,e.reverse?i=c:n=c}}async page(e={}){let t=Xe(this,e,e.limit,e.reverse);return this.#n("rea\
+d",t,e)}async count(e={}){return(await this.#n("read",Bt(this,e),e)).count}async put(e,t,n){return this.#r(n,i=>zt(this,
+i,e,t,n?.ttlMs))}async delete(e,t){let n=await this.#r(t,i=>Gt(this,i,e));return n.applied&&n.results[0]===!0}async add(e,t,n){
+return(await this.transact([os(e,t)],n)).results[0]}async transact(e,t){return this.#r(t,n=>Kt(this,n,t?.when??[],e))}async outcome(e,t){
+let n=Ut(this,e),{written:i,rejected:r}=await this.#n("read",n,t);return r?{applied:!1,rejection:new w(r)}:i}async destroy(e){
+return this.#r(e,t=>Vt(this,t))}async expireIn(e,t){return this.#r(t,n=>Wt(this,n,e??void 0))}watch(e){return gi(this.updates(
+e))}updates(e={}){return je(this.#i,B(e))}snapshot(e={}){return Ve(this.#i,B(e))}mirror(e={}){return Nt(this.#i,B(e))}async create(e=this.#e.
+dispatcher.identity.site,t){return this.#n("placement",Yt(this,e),t)}async locate(e){return this.#n("read",Xt(this),e)}async moveTo(e,t){
+return this.#n("placement",Zt(this,e),t)}async pin(e,t){return this.#n("placement",Jt(this,e),t)}async unpin(e){return this.#n(
+"placement",Qt(this),e)}transfer(e,t,n={}){return hs(this,e,t,B(n))}beginTransfer(e,t,n={}){return fs(this,e,t,n)}unfinishedTransfers(e={}){
+return ls(this,e)}sweepTickets(e={}){return ps(this,e)}sibling({keyspace:e,name:t}){return new s(this.#e,e,t)}trade(e,t){
+return this.#r(t,n=>ge(n,e))}newRequestId(){return this.#e.newRequestId()}get#i(){return{page:(e,t,n)=>this.#n("read",Xe(
+this,e,t),{signal:n,isPatient:!0}),step:(e,t,n)=>this.#n("watch",Ht(this,e,t,n.credit),n),pause:(e,t)=>this.#e.pause(e,t)}}#n(e,t,n){
+return this.#e.call(e,this.#t,t,n)}#r(e,t){let n=e?.requestId,i=n||this.#e.newRequestId(),r=this.#e.call("write",this.#t,
+t(i),e,i);return n?r.catch(o=>J(o,n)):r}};function B(s){let e=g=>g instanceof Uint8Array?S(g):g,{prefix:t,start:n,end:i,
+as:r,reverse:o,limit:a,after:c,signal:d,timeoutMs:u,onTrace:h}=s,f={prefix:e(t),start:e(n),end:e(i),as:e(r)},{maxAgeMs:p,
+atLeast:l}=s;return{...f,maxAgeMs:p,atLeast:l,reverse:o,limit:a,after:c,signal:d,timeoutMs:u,onTrace:h}}async function*gi(s){
+for await(let{changes:e}of s)yield*e}async function*xs(s,e,t,n){let i={group:"",queue:t,limit:n.limit};for await(let r of me(s,e,i,n)){r.ack();for(let{partition:o,
+key:a,payload:c,dueMs:d,attempt:u}of r.timers){let h=new j(s,e,o),f=async(g=[])=>(await h.transact([$(a),...g],{when:[O(
+a)]})).applied,[p,l]=[S(c),new Date(d)];yield{partition:h,key:a,payload:c,text:p,due:l,attempt:u,acknowledge:f}}}}var Ee=class{#e;#t=new Map;#s=new Map;#i=()=>{};#n=!1;constructor(e){this.#e=e}set(e){let t=new Set(this.#n?[]:Array.from(
+e,n=>S(n)));for(let[n,{leaving:i}]of this.#t)t.has(n)||(this.#t.delete(n),this.#s.delete(n),i.abort());for(let n of t){if(this.#t.
 has(n))continue;let i=new AbortController,r={leaving:i,mirror:this.#e(n,i.signal)};this.#t.set(n,r),this.#r(n,r)}}close(){
 this.#n=!0,this.set([]),this.#i()}async*[Symbol.asyncIterator](){try{for(;!this.#n;){let[e]=this.#s.values();if(!e){await new Promise(
 t=>this.#i=t);continue}this.#s.delete(e.partition),e.error?this.#t.delete(e.partition):this.#r(e.partition,this.#t.get(e.
 partition)),yield e}}finally{this.close()}}async#r(e,{mirror:t,leaving:n}){let i=await t.next().then(({value:r})=>({partition:e,
-snapshot:r}),r=>({partition:e,error:r}));n.signal.aborted||(this.#s.set(e,i),this.#i())}};var Q=s=>({test:"exists",key:s,exists:!0}),O=s=>({test:"exists",key:s,exists:!1});function is(s,e,t){return{test:"versio\
-n",key:s,is:e,operand:t}}function F(s,e,t){return{kind:"put",key:s,value:e,ttlMs:t?.ttlMs}}var ee=s=>({kind:"remove",key:s}),rs=(s,e)=>({kind:"ad\
-d",key:s,delta:e});function os({name:s,...e}){return J(t=>kt(t,{...e,partition:s}))}function as(s){let{partition:e,...t}=At(new H(s));return{
-...t,name:e}}var we="~transfer/out/",ge="~transfer/in/";async function cs(s,e,t){let{id:n,source:i,destination:r,value:o}=s,a=[Q(ge+n),
-O(e)],c=await me(r.transact([ee(ge+n),F(e,o)],{...t,when:a}));return c?.applied===!1&&c.failedCondition===1?"blocked":(await me(
-i.delete(we+n,t)),c?void 0:"destination_finished")}async function ds(s,e){let t=0;for await(let{id:n,record:i}of tt(s,ge,
-e)){let r=s.sibling(i);if((await me(r.get(i.key,e)))?.version===i.version)continue;let a=r.get(we+n,e).then(c=>!c);await me(
-a)&&(await s.delete(ge+n,e),t++)}return t}async function*tt(s,e,t){for await(let{key:n,value:i}of s.scan({...t,prefix:e})){
-let r;try{r=as(i)}catch{throw new w(S("malformed",`${n} in ${s} is not a transfer's record`))}yield{id:n.slice(e.length),
-record:r}}}function me(s){return s.catch(e=>U(e,"finished")?void 0:Promise.reject(e))}var z="~transfer/held/",st="~transfer/done/",oi=6e5,ai={missing:"the item is not in the source, or changed while the tra\
-nsfer began",occupied:"the destination's key is in use",not_begun:"the transfer did not begin",blocked:"the destination'\
-s key came into use: free it, or finish the transfer with another",destination_finished:"the destination has finished, a\
-nd takes no item",interrupted:"the transfer was interrupted, so finish the source's unfinished transfers"},G=class extends Error{name="\
-TransferError";reason;constructor(e,t){super(ai[e]+(t?`: ${t.message}`:""),t&&{cause:t}),this.reason=e}},ye=class{id;source;sourceKey;destination;key;value;constructor(e,t,n){
-let{keyspace:i,name:r,sourceKeyspace:o,sourceKey:a}=n;this.id=e,this.source=t,this.sourceKey=a||void 0,this.value=n.value,
-!a||o===t.keyspace?[this.destination,this.key]=[t.sibling(n),n.key]:i===o?[this.destination,this.key]=[t.sibling({keyspace:t.
-keyspace,name:r}),n.key]:[this.destination,this.key]=[t,a]}async finish({as:e=this.key,...t}={}){let n=xe(t),r=await(this.
-sourceKey?this.#e(E(e),this.sourceKey,n):cs(this,e,n)).catch(nt("interrupted"));if(r)throw new G(r)}async#e(e,t,n){let i="\
-blocked";try{if((await this.#t(this.destination,e,"delivered",n)).applied)return}catch(a){if(!U(a,"finished"))throw a;await this.#t(
-this.source,t,"returned",n),i="destination_finished"}if(await this.source.get(z+this.id,n))return i;let r=await this.source.
-get(st+this.id,n);if(r)return r.text==="delivered"?void 0:"destination_finished";let o="the source has neither the parce\
-l nor its receipt";throw new w({reason:"request_id_expired",fate:"unknown",message:o})}#t(e,t,n,i){let r=F(st+this.id,n,
-{ttlMs:oi}),o={when:[Q(z+this.id)],do:[ee(z+this.id),r]};return ws(this.source,o,e,gs(t,this.value),i)}};async function us(s,e,t,n){
-let i=await s.get(e,n).catch(nt("not_begun"));if(!i)throw new G("missing");await ms(s,ps(i),t,gs(n.as??i.key,i.value),n)}
-async function hs(s,e,t,n){let i=s.newRequestId(),r={keyspace:t.keyspace,name:t.name,key:E(n.as??e.key),value:Uint8Array.
-from(e.value),sourceKeyspace:s.keyspace,sourceKey:e.key},o=ps(e);return o.when.push(O(z+i),O(st+i)),o.do.push(F(z+i,os(r))),
-await ms(s,o,t,{when:[O(r.key)],do:[]},n),new ye(i,s,r)}async function fs(s,e){let[t,n]=[[],xe(e)];for(let i of[we,z])for await(let{
-id:r,record:o}of tt(s,i,n))t.push(new ye(r,s,o));return t}function ls(s,e){return ds(s,xe(e))}function ps({key:s,version:e}){
-return{when:[Q(s),is(s,"==",e)],do:[ee(s)]}}function gs(s,e){return{when:[O(s)],do:[F(s,e)]}}async function ms(s,e,t,n,i){
-let r=await ws(s,e,t,n,xe(i)).catch(o=>nt(o?.fate==="unknown"?"interrupted":"not_begun")(o));if(!r.applied)throw new G(r.
-failedCondition<e.when.length?"missing":"occupied")}function ws(s,e,t,n,i){let r=s.keyspace===t.keyspace&&s.name===t.name?
-[{in:s,when:[...e.when,...n.when],do:[...e.do,...n.do]}]:[{in:s,...e},{in:t,...n}];return s.trade(r,i)}var xe=({signal:s,
-timeoutMs:e,onTrace:t})=>({signal:s,timeoutMs:e,onTrace:t});function nt(s){return e=>{throw e instanceof w?new G(s,e):e}}var di=1e3,Me=class s{keyspace;name;#e;#t;constructor(e,t,n){this.keyspace=t,this.name=n,this.#e=e,this.#t=I(t,n)}toString(){
-return this.#t.name}async get(e,t){return(await this.lookUp(e,t)).item}async lookUp(e,t){return this.#n("read",Ot(this,e,
-t),t)}scan(e={}){return this.#s(D(e))}async*#s(e){let{limit:t=1/0,start:n,end:i,atLeast:r}=e;for(;t>0;){let o=Math.min(t,
-di),{items:a,next:c,version:d,ageMs:u}=await this.page({...e,start:n,end:i,limit:o,atLeast:r});if(u!==void 0&&(r=d),yield*a,
-c===void 0)return;t-=a.length,e.reverse?i=c:n=c}}async page(e={}){let t=We(this,e,e.limit,e.reverse);return this.#n("rea\
-d",t,e)}async count(e={}){return(await this.#n("read",Dt(this,e),e)).count}async put(e,t,n){return this.#r(n,i=>Ht(this,
-i,e,t,n?.ttlMs))}async delete(e,t){let n=await this.#r(t,i=>Ft(this,i,e));return n.applied&&n.results[0]===!0}async add(e,t,n){
-return(await this.transact([rs(e,t)],n)).results[0]}async transact(e,t){return this.#r(t,n=>zt(this,n,t?.when??[],e))}async outcome(e,t){
-let n=$t(this,e),{written:i,rejected:r}=await this.#n("read",n,t);return r?{applied:!1,rejection:new w(r)}:i}async destroy(e){
-return this.#r(e,t=>Kt(this,t))}async expireIn(e,t){return this.#r(t,n=>jt(this,n,e??void 0))}watch(e){return ui(this.updates(
-e))}updates(e={}){return Ge(this.#i,D(e))}snapshot(e={}){return Ke(this.#i,D(e))}mirror(e={}){return Ct(this.#i,D(e))}async create(e=this.#e.
-dispatcher.identity.site,t){return this.#n("placement",Vt(this,e),t)}async locate(e){return this.#n("read",Wt(this),e)}async moveTo(e,t){
-return this.#n("placement",Yt(this,e),t)}async pin(e,t){return this.#n("placement",Xt(this,e),t)}async unpin(e){return this.#n(
-"placement",Zt(this),e)}transfer(e,t,n={}){return us(this,e,t,D(n))}beginTransfer(e,t,n={}){return hs(this,e,t,n)}unfinishedTransfers(e={}){
-return fs(this,e)}sweepTickets(e={}){return ls(this,e)}sibling({keyspace:e,name:t}){return new s(this.#e,e,t)}trade(e,t){
-return this.#r(t,n=>fe(n,e))}newRequestId(){return this.#e.newRequestId()}get#i(){return{page:(e,t,n)=>this.#n("read",We(
-this,e,t),{signal:n,isPatient:!0}),step:(e,t,n)=>this.#n("watch",Bt(this,e,t,n.credit),n),pause:(e,t)=>this.#e.pause(e,t)}}#n(e,t,n){
-return this.#e.call(e,this.#t,t,n)}#r(e,t){let n=e?.requestId,i=n||this.#e.newRequestId(),r=this.#e.call("write",this.#t,
-t(i),e,i);return n?r.catch(o=>X(o,n)):r}};function D(s){let e=g=>g instanceof Uint8Array?E(g):g,{prefix:t,start:n,end:i,
-as:r,reverse:o,limit:a,after:c,signal:d,timeoutMs:u,onTrace:f}=s,h={prefix:e(t),start:e(n),end:e(i),as:e(r)},{maxAgeMs:p,
-atLeast:l}=s;return{...h,maxAgeMs:p,atLeast:l,reverse:o,limit:a,after:c,signal:d,timeoutMs:u,onTrace:f}}async function*ui(s){
-for await(let{changes:e}of s)yield*e}var Se=class{#e;constructor(e){this.#e=e}get site(){return this.#e.dispatcher.identity.site}get zone(){return this.topology.
+snapshot:r}),r=>({partition:e,error:r}));n.signal.aborted||(this.#s.set(e,i),this.#i())}};var ke=class{#e;constructor(e){this.#e=e}get site(){return this.#e.dispatcher.identity.site}get zone(){return this.topology.
 zones.find(e=>e.sites.includes(this.site)).name}get topology(){return this.#e.topology}get stats(){return{...this.#e.dispatcher.
-stats}}partition(e,t){return new Me(this.#e,e,E(t))}mirrorMany(e,t={}){let n=D(t);return new pe((i,r)=>this.partition(e,
-i).mirror({...n,signal:r}))}async issue(e,t,n){let{lifetimeMs:i,prefix:r="",requestId:o}=n;if(o&&!n.birthZone){let g="wi\
-th a requestId, give the birthZone of its first attempt";throw new w(S("malformed",g))}let a=n.birthZone||this.zone,c=o||
-this.newRequestId(),d={keyspace:e,name:E(r)},u=Gt(d,c,a,i,t),f=I(e,c),{name:h,...p}=await this.#e.call("write",f,u,n,c).
-catch(g=>X(g,o,a));p.leader!==void 0&&this.#e.dispatcher.noteLeader(I(e,h),p.leader);let l=p.results;return{...p,results:l,
-partition:this.partition(e,h)}}async trade(e,t){let n=t?.requestId,i=n||this.#e.newRequestId(),r=I(e[0]?.in.keyspace??"",
-e[0]?.in.name??""),o=this.#e.call("write",r,fe(i,e,t?.decider),t,i);return n?o.catch(a=>X(a,n)):o}feed(e,t,n={}){return ns(
-this.#e,e,t,n)}newRequestId(){return this.#e.newRequestId()}setToken(e){this.#e.dispatcher.setIdentity({token:e.trim(),site:this.
-site},this.topology)}setSite(e){this.#e.setSite(e)}close(){this.#e.close()}[Symbol.dispose](){this.close()}};var ys={now:()=>performance.now(),random:Math.random,setTimer(s,e){let t=setTimeout(e,s);return()=>clearTimeout(t)}},T=(s,e)=>e*
-(1+s.random())/2;function K(s,e,t){return new Promise(n=>{if(t?.aborted)return n();let i=()=>{r(),t?.removeEventListener(
-"abort",i),n()},r=s.setTimer(e,i);t?.addEventListener("abort",i)})}var xs="7400";function Ms(s){let e=s.map(t=>t.trim()).filter(Boolean);if(e.length===0)throw new TypeError("give the addr\
-ess of at least one node");return e.map(t=>{let n=Ss(t.includes("://")?t:`https://${hi(t)}`);if(n&&/^https?:$/.test(n.protocol)&&
+stats}}partition(e,t){return new j(this.#e,e,S(t))}mirrorMany(e,t={}){let n=B(t);return new Ee((i,r)=>this.partition(e,i).
+mirror({...n,signal:r}))}async issue(e,t,n){let{lifetimeMs:i,prefix:r="",requestId:o}=n;if(o&&!n.birthZone){let g="with \
+a requestId, give the birthZone of its first attempt";throw new w(E("malformed",g))}let a=n.birthZone||this.zone,c=o||this.
+newRequestId(),d={keyspace:e,name:S(r)},u=jt(d,c,a,i,t),h=I(e,c),{name:f,...p}=await this.#e.call("write",h,u,n,c).catch(
+g=>J(g,o,a));p.leader!==void 0&&this.#e.dispatcher.noteLeader(I(e,f),p.leader);let l=p.results;return{...p,results:l,partition:this.
+partition(e,f)}}async trade(e,t){let n=t?.requestId,i=n||this.#e.newRequestId(),r=I(e[0]?.in.keyspace??"",e[0]?.in.name??
+""),o=this.#e.call("write",r,ge(i,e,t?.decider),t,i);return n?o.catch(a=>J(a,n)):o}feed(e,t,n={}){return me(this.#e,e,{group:t,
+queue:""},n)}timers(e,t,n={}){return xs(this.#e,e,t,n)}newRequestId(){return this.#e.newRequestId()}setToken(e){this.#e.
+dispatcher.setIdentity({token:e.trim(),site:this.site},this.topology)}setSite(e){this.#e.setSite(e)}close(){this.#e.close()}[Symbol.
+dispose](){this.close()}};var Ms={now:()=>performance.now(),random:Math.random,setTimer(s,e){let t=setTimeout(e,s);return()=>clearTimeout(t)}},R=(s,e)=>e*
+(1+s.random())/2;function V(s,e,t){return new Promise(n=>{if(t?.aborted)return n();let i=()=>{r(),t?.removeEventListener(
+"abort",i),n()},r=s.setTimer(e,i);t?.addEventListener("abort",i)})}var Ss="7400";function Es(s){let e=s.map(t=>t.trim()).filter(Boolean);if(e.length===0)throw new TypeError("give the addr\
+ess of at least one node");return e.map(t=>{let n=ks(t.includes("://")?t:`https://${mi(t)}`);if(n&&/^https?:$/.test(n.protocol)&&
 !n.username&&!t.endsWith(":"))return n.origin;throw new TypeError(`"${t}" is not an address: write HOST, HOST:PORT, [IPV\
-6]:PORT or a URL`)})}function hi(s){let e=s.replace(/\/+$/,""),[,t="",n]=/^(.*):(\d+)$/.exec(e)??[],i=n&&(!it(e)||it(t)&&
-n===xs),[r,o]=i?[t,n]:[e,xs];return it(r)?`[${r}]:${o}`:`${r}:${o}`}var it=s=>Ss(`https://[${s}]`)!==void 0;function Ss(s){
-try{return new URL(s)}catch{return}}var fi=200,li=2e3;async function j(s,e){let{urls:t,signal:n,timeoutMs:i,site:r=""}=e,o={authorization:`Bearer ${e.token}`};
+6]:PORT or a URL`)})}function mi(s){let e=s.replace(/\/+$/,""),[,t="",n]=/^(.*):(\d+)$/.exec(e)??[],i=n&&(!ot(e)||ot(t)&&
+n===Ss),[r,o]=i?[t,n]:[e,Ss];return ot(r)?`[${r}]:${o}`:`${r}:${o}`}var ot=s=>ks(`https://[${s}]`)!==void 0;function ks(s){
+try{return new URL(s)}catch{return}}var wi=200,yi=2e3;async function W(s,e){let{urls:t,signal:n,timeoutMs:i,site:r=""}=e,o={authorization:`Bearer ${e.token}`};
 /^[ -~]+$/.test(r)&&(o["edgeward-site"]=r);let a=s.now();s.lookUp&&await s.lookUp(t,n);let c=new AbortController,d=y("un\
-reachable",`none of these answered: ${t.join(", ")}`),u,f=()=>c.abort(),h=s.setTimer(i,f);n?.addEventListener("abort",f),
-n?.aborted&&f();let p=new Map,l=async g=>{p.set(g,s.now()+li);try{let m=await s.get(`${g}/v1/get-topology`,o,c.signal);u??=
-{...pi(JSON.parse(m),e),url:g,tookMs:s.now()-a},f()}catch(m){if(c.signal.aborted)return;d=m instanceof w?m:{...y("unreac\
-hable",`${g}: ${m}`),cause:m},d.fate==="refused"&&f()}p.delete(g)};for(let g=0;!c.signal.aborted;g++){let m=t[g%t.length],
-M=K(s,fi,c.signal),R=s.now()<(p.get(m)??0)?M:l(m);await(g+1<t.length?Promise.race([R,M]):M)}if(h(),n?.removeEventListener(
-"abort",f),u)return u;throw new w(n?.aborted?q(n):d)}function pi(s,{urlOf:e}){if(s.error){let{reason:c="unspecified",fate:d,
+reachable",`none of these answered: ${t.join(", ")}`),u,h=()=>c.abort(),f=s.setTimer(i,h);n?.addEventListener("abort",h),
+n?.aborted&&h();let p=new Map,l=async g=>{p.set(g,s.now()+yi);try{let m=await s.get(`${g}/v1/get-topology`,o,c.signal);u??=
+{...xi(JSON.parse(m),e),url:g,tookMs:s.now()-a},h()}catch(m){if(c.signal.aborted)return;d=m instanceof w?m:{...y("unreac\
+hable",`${g}: ${m}`),cause:m},d.fate==="refused"&&h()}p.delete(g)};for(let g=0;!c.signal.aborted;g++){let m=t[g%t.length],
+M=V(s,wi,c.signal),T=s.now()<(p.get(m)??0)?M:l(m);await(g+1<t.length?Promise.race([T,M]):M)}if(f(),n?.removeEventListener(
+"abort",h),u)return u;throw new w(n?.aborted?C(n):d)}function xi(s,{urlOf:e}){if(s.error){let{reason:c="unspecified",fate:d,
 message:u=""}=s.error;throw new w({reason:c,message:u,fate:d==="refused"?d:"retry"})}let t=new Map;for(let c of s.zones)
-for(let d of c.sites)for(let{id:u=0,client_address:f,public_url:h}of d.nodes??[]){let p=e(f,h||void 0);t.set(u,{id:u,url:p,
-site:d.name,zone:c.name})}let n=s.zones.map(({name:c,sites:d,round_trips_ms:u=[]})=>({name:c,sites:d.map(f=>f.name),roundTripsMs:u})),
+for(let d of c.sites)for(let{id:u=0,client_address:h,public_url:f}of d.nodes??[]){let p=e(h,f||void 0);t.set(u,{id:u,url:p,
+site:d.name,zone:c.name})}let n=s.zones.map(({name:c,sites:d,round_trips_ms:u=[]})=>({name:c,sites:d.map(h=>h.name),roundTripsMs:u})),
 {cluster:i="",catalog_version:r=0,node:o=0}=s,a=s.one_socket??!1;return{topology:{cluster:i,catalogVersion:r,zones:n,nodes:t,
-oneSocket:a},node:t.get(o)}}var gi=1e3,mi=2,Es={seeds:[],follow:s=>s.topology};async function ks(s,e,{topology:t,node:n,url:i,tookMs:r},o){let a=[...t.
-nodes.values()],c=t.zones.find(m=>m.sites.includes(o)),d=a.filter(m=>m.zone===c?.name),u=d.find(m=>m===n)??d[0],f=n??u,h=e.
-urls.filter(m=>a.every(M=>M.url!==m));if(!c||!f||!h.includes(i))return Es;let l=[...new Set([f,...d.slice(0,mi)])].map(m=>m.
-url);try{return await j(s,{...e,urls:l,timeoutMs:gi+2*r}),Es}catch(m){if(!(m instanceof w)||e.signal?.aborted)throw m}let g={
-seeds:h,url:i,follow(m){h.includes(m.url)&&(g.url=m.url);let M=new Map(m.topology.nodes);for(let R of u?[u]:m.topology.nodes.
-values())M.set(R.id,{...R,url:g.url});return{...m.topology,nodes:M,oneSocket:!1}}};return g}var wi={firstRetry:0,laterRetry:1e3,overdueHedge:1e3,stallHedge:1800},Ee=class{#e=2e3;#t;constructor(e){this.#t=e}onSuccess(e){
+oneSocket:a},node:t.get(o)}}var Mi=1e3,Si=2,_s={seeds:[],follow:s=>s.topology};async function vs(s,e,{topology:t,node:n,url:i,tookMs:r},o){let a=[...t.
+nodes.values()],c=t.zones.find(m=>m.sites.includes(o)),d=a.filter(m=>m.zone===c?.name),u=d.find(m=>m===n)??d[0],h=n??u,f=e.
+urls.filter(m=>a.every(M=>M.url!==m));if(!c||!h||!f.includes(i))return _s;let l=[...new Set([h,...d.slice(0,Si)])].map(m=>m.
+url);try{return await W(s,{...e,urls:l,timeoutMs:Mi+2*r}),_s}catch(m){if(!(m instanceof w)||e.signal?.aborted)throw m}let g={
+seeds:f,url:i,follow(m){f.includes(m.url)&&(g.url=m.url);let M=new Map(m.topology.nodes);for(let T of u?[u]:m.topology.nodes.
+values())M.set(T.id,{...T,url:g.url});return{...m.topology,nodes:M,oneSocket:!1}}};return g}var Ei={firstRetry:0,laterRetry:1e3,overdueHedge:1e3,stallHedge:1800},_e=class{#e=2e3;#t;constructor(e){this.#t=e}onSuccess(e){
 this.#e=Math.min(this.#e+.2+Number(e),2e3)}onTick(e){this.#e=Math.min(this.#e+(e-this.#t)*.1,2e3),this.#t=e}spend(e){let t=this.#e>=
-wi[e]+1;return t&&this.#e--,t}};var yi={calls:{least:30,most:30},recovery:{least:200,most:200},watches:{least:200,most:5e3},nothing:{least:2e3,most:16e3}},
-xi=.75,_={None:0,Stalled:1,Silent:2,Dead:3},ke=class{#e;#t=_.None;#s;#i;#n;#r;#o=0;#a=0;#c=-1/0;#d;constructor(e,t){this.#s=
+Ei[e]+1;return t&&this.#e--,t}};var ki={calls:{least:30,most:30},recovery:{least:200,most:200},watches:{least:200,most:5e3},nothing:{least:2e3,most:16e3}},
+_i=.75,_={None:0,Stalled:1,Silent:2,Dead:3},ve=class{#e;#t=_.None;#s;#i;#n;#r;#o=0;#a=0;#c=-1/0;#d;constructor(e,t){this.#s=
 this.#r=e,this.#e=t}get roundTripMs(){return this.#e}get suspicion(){return this.#t}get uploadMs(){return this.#a*1e-4}isStarved(e){
 return e<this.#c}isInSlowMessage(e){return e-(this.#d??e)>=this.#e+20}onSent(e,t,n){this.#a+=t,this.#s=Math.min(this.#s,
 e+this.#l(n,"batch"))}onHeard(e,t,n){if(this.#d=t==="part"?this.#d??e:void 0,t==="pong"&&this.#i!==void 0){let i=Math.min(
 e-this.#i,4*this.#e+4);this.#e+=(i-this.#e)/4,this.#i=void 0}this.#u(e)>=120&&(this.#c=e+5e3),t!=="part"&&(this.#o=Math.
-max(e-this.#r,xi*this.#o),this.#r=e),this.#s=e+this.#l(n,t),this.#n=void 0,this.#a=0,this.#t=_.None}onSaidDown(){this.#n&&
+max(e-this.#r,_i*this.#o),this.#r=e),this.#s=e+this.#l(n,t),this.#n=void 0,this.#a=0,this.#t=_.None}onSaidDown(){this.#n&&
 (this.#n.isSaidDown=!0)}takePing(e){return this.#n||e<this.#s?!1:(this.#i??=e,this.#n={since:e,excusedMs:this.uploadMs},
 !0)}judge(e,t,n){if(!this.#n)return;this.#n.excusedMs+=Math.min(t,e-this.#n.since);let i=this.#u(e),r=n?3e3:0,o=4+this.#e/
 2,a=this.#n.isSaidDown?Math.min(o,120):120,c=_.None;return i>=2e3+r?c=_.Dead:i>=a+r?c=_.Silent:i>=o&&(c=_.Stalled),c>this.#t?
 this.#t=c:void 0}#u(e){return this.#n?e-(this.#n.since+this.#n.excusedMs+this.#e):0}#l(e,t){if(t==="part")return 100;let{
-least:n,most:i}=yi[e];return Math.min(e!=="calls"||t==="pong"?Math.max(2*this.#o,n):2*this.#e+4,i)}};var Mi=16<<20;function bs(s){return new Map(Object.entries(s).map(([e,t])=>[t,e]))}var Si=bs(B),Ei=bs(Mt),_e=class{#e;read(e){
-let t=_s(e);if(!t.part)return t;let n=(this.#e??=new N).raw(t.part.bytes);if(n.length>Mi)throw new RangeError("a batch i\
-s too large");return t.part.isLast?_s(n.take()):void 0}};function _s(s){let e=bt(new H(s)),{callLimit:t,destinationLimit:n,
-maxWaitMs:i,minTimeMs:r,avoid:o,slow:a}=e,{catalogVersion:c,pong:d,receiving:u,down:f}=e,h={callLimit:t,destinationLimit:n,
-maxWaitMs:i,minTimeMs:r,avoid:o,slow:a},p={replies:e.replies.map(ki),advice:h,catalogVersion:c,pong:d,receiving:u,down:f};
+least:n,most:i}=ki[e];return Math.min(e!=="calls"||t==="pong"?Math.max(2*this.#o,n):2*this.#e+4,i)}};var vi=16<<20;function Ts(s){return new Map(Object.entries(s).map(([e,t])=>[t,e]))}var bi=Ts(U),Ai=Ts(Et),be=class{#e;read(e){
+let t=bs(e);if(!t.part)return t;let n=(this.#e??=new N).raw(t.part.bytes);if(n.length>vi)throw new RangeError("a batch i\
+s too large");return t.part.isLast?bs(n.take()):void 0}};function bs(s){let e=Tt(new F(s)),{callLimit:t,destinationLimit:n,
+maxWaitMs:i,minTimeMs:r,avoid:o,slow:a}=e,{catalogVersion:c,pong:d,receiving:u,down:h}=e,f={callLimit:t,destinationLimit:n,
+maxWaitMs:i,minTimeMs:r,avoid:o,slow:a},p={replies:e.replies.map(Ti),advice:f,catalogVersion:c,pong:d,receiving:u,down:h};
 return e.part.length>0&&(p.part={bytes:e.part,isLast:!1}),e.lastPart.length>0&&(p.part={bytes:e.lastPart,isLast:!0}),e.error&&
-(p.error=ot(e.error)),p}function ki(s){let e={tag:s.tag,response:_i(s)};s.successor!==void 0&&(e.successor=s.successor),
-s.more&&(e.more=!0),s.error&&(e.error=ot(s.error));for(let t of s.trace){let[n,i]=[e.stages??={},ce[t.stage]??"unknown"];
-n[i]=(n[i]??0)+t.micros/1e3}return e}function _i(s){if(s.write)return rt(s.write);if(s.get){let{version:e,leader:t,item:n}=s.
-get;return{version:e,leader:t,item:n&&te(n),...vs(s.get)}}if(s.scan){let{version:e,leader:t,items:n,next:i}=s.scan;return{
-version:e,leader:t,items:n.map(te),next:i,...vs(s.scan)}}if(s.watch)return{...s.watch,changes:s.watch.changes.map(Ti)};if(s.
-feed)return{...s.feed,records:s.feed.records.map(Ri)};if(s.outcome){let{leader:e,written:t,rejected:n}=s.outcome;return{
-leader:e,written:t&&rt(t),rejected:n&&ot(n)}}if(s.location){let{version:e,leader:t,site:n,zone:i,bytes:r,pinned:o}=s.location;
-return{version:e,leader:t,site:n,zone:i,bytes:r,pinned:o}}return s.issued?Ii(s.issued):s.count}var vi=2**32-1,vs=({ageMs:s})=>s===
-void 0?{}:{ageMs:s===vi?1/0:s},ot=({reason:s,fate:e,message:t,leader:n,retryAfterMs:i})=>({reason:Si.get(s)??"unspecifie\
-d",fate:Ei.get(e)??"unknown",message:t,leader:n,retryAfterMs:i||void 0}),bi=864e13;function te({key:s,value:e,version:t,
-expiresAtMs:n}){return new ae(s,e,t,n===void 0?void 0:new Date(Math.min(n,bi)))}function rt({version:s,leader:e,failedCondition:t,
-results:n}){return t===void 0?{applied:!0,version:s,leader:e,results:n.map(Ai)}:{applied:!1,version:s,leader:e,failedCondition:t}}
-var Ai=s=>s.existed??s.sum??s.max??s.deletedRange??(s.got?.item&&te(s.got.item)),Ti=({version:s,edits:e})=>({version:s,edits:e.
-map(t=>As(t,s))});function As({kind:s,key:e,value:t,expired:n,expiresAtMs:i},r){switch(s){case ie.put:return{kind:"put",
-key:e,item:te({key:e,value:t,version:r,expiresAtMs:i})};case ie.deleted:return{kind:"deleted",key:e,expired:n};case ie.partition_deleted:
-return{kind:"partition_deleted",expired:n};default:throw new RangeError(`an edit is of the unknown kind ${s}`)}}function Ri(s){
+(p.error=ct(e.error)),p}function Ti(s){let e={tag:s.tag,response:Ri(s)};s.successor!==void 0&&(e.successor=s.successor),
+s.more&&(e.more=!0),s.error&&(e.error=ct(s.error));for(let t of s.trace){let[n,i]=[e.stages??={},he[t.stage]??"unknown"];
+n[i]=(n[i]??0)+t.micros/1e3}return e}function Ri(s){if(s.write)return at(s.write);if(s.get){let{version:e,leader:t,item:n}=s.
+get;return{version:e,leader:t,item:n&&se(n),...As(s.get)}}if(s.scan){let{version:e,leader:t,items:n,next:i}=s.scan;return{
+version:e,leader:t,items:n.map(se),next:i,...As(s.scan)}}if(s.watch)return{...s.watch,changes:s.watch.changes.map(Pi)};if(s.
+feed)return{...s.feed,records:s.feed.records.map(Ci)};if(s.outcome){let{leader:e,written:t,rejected:n}=s.outcome;return{
+leader:e,written:t&&at(t),rejected:n&&ct(n)}}if(s.location){let{version:e,leader:t,site:n,zone:i,bytes:r,pinned:o}=s.location;
+return{version:e,leader:t,site:n,zone:i,bytes:r,pinned:o}}return s.issued?Ni(s.issued):s.count}var Ii=2**32-1,As=({ageMs:s})=>s===
+void 0?{}:{ageMs:s===Ii?1/0:s},ct=({reason:s,fate:e,message:t,leader:n,retryAfterMs:i})=>({reason:bi.get(s)??"unspecifie\
+d",fate:Ai.get(e)??"unknown",message:t,leader:n,retryAfterMs:i||void 0}),qi=864e13;function se({key:s,value:e,version:t,
+expiresAtMs:n}){return new ue(s,e,t,n===void 0?void 0:new Date(Math.min(n,qi)))}function at({version:s,leader:e,failedCondition:t,
+results:n}){return t===void 0?{applied:!0,version:s,leader:e,results:n.map(Li)}:{applied:!1,version:s,leader:e,failedCondition:t}}
+var Li=s=>s.existed??s.sum??s.max??s.deletedRange??(s.got?.item&&se(s.got.item)),Pi=({version:s,edits:e})=>({version:s,edits:e.
+map(t=>Rs(t,s))});function Rs({kind:s,key:e,value:t,expired:n,expiresAtMs:i},r){switch(s){case ae.put:return{kind:"put",
+key:e,item:se({key:e,value:t,version:r,expiresAtMs:i})};case ae.deleted:return{kind:"deleted",key:e,expired:n};case ae.partition_deleted:
+return{kind:"partition_deleted",expired:n};default:throw new RangeError(`an edit is of the unknown kind ${s}`)}}function Ci(s){
 let{partition:e,edition:t,version:n,pinned:i}=s,r=s.expiresAtMs===void 0?void 0:new Date(s.expiresAtMs),[o,a]=[{partition:e,
-edition:t,version:n,expiresAt:r,pinned:i},new Date(s.timeMs)];switch(s.event){case C.change:{let c=s.edits.map(h=>{let{oldValue:p,
-oldValueOmitted:l=!1}=h;return{...As(h,n),oldValue:p,oldValueOmitted:l}}),d=s.tradeId?{id:s.tradeId,partners:s.partners}:
-void 0,[u,f]=[s.subject||void 0,s.requestId||void 0];return{...o,event:"change",time:a,subject:u,requestId:f,trade:d,edits:c,
-wasEmpty:s.wasEmpty}}case C.settings:return{...o,event:"settings",step:s.step,time:a,subject:s.subject||void 0};case C.gap:
-return{...o,event:"gap",after:s.after};case C.restored:return{...o,event:"restored",time:a};case C.replaced:return{...o,
-event:"replaced",time:a};case C.state:return{...o,event:"state",start:s.start,end:s.end,items:s.items.map(te)};default:throw new RangeError(
-`a record is of the unknown event ${s.event}`)}}function Ii({partition:s,endsAtMs:e,write:t}){let n=t&&rt(t);if(!n?.applied)
-throw new RangeError("a new partition comes without its first write");return{...n,name:s,endsAt:new Date(e)}}var ve=class{#e=[];#t=[];push(e){this.#e.push(e)}unshift(e){this.#t.push(e)}shift(){return this.#t.length===0&&([this.#t,
-this.#e]=[this.#e.reverse(),this.#t]),this.#t.pop()}},V=class{#e;#t=new Map;#s=new ve;#i=0;#n=0;constructor(e){this.#e=e}get size(){
+edition:t,version:n,expiresAt:r,pinned:i},new Date(s.timeMs)];switch(s.event){case P.change:{let c=s.edits.map(f=>{let{oldValue:p,
+oldValueOmitted:l=!1}=f;return{...Rs(f,n),oldValue:p,oldValueOmitted:l}}),d=s.tradeId?{id:s.tradeId,partners:s.partners}:
+void 0,[u,h]=[s.subject||void 0,s.requestId||void 0];return{...o,event:"change",time:a,subject:u,requestId:h,trade:d,edits:c,
+wasEmpty:s.wasEmpty}}case P.settings:return{...o,event:"settings",step:s.step,time:a,subject:s.subject||void 0};case P.gap:
+return{...o,event:"gap",after:s.after};case P.restored:return{...o,event:"restored",time:a};case P.replaced:return{...o,
+event:"replaced",time:a};case P.state:return{...o,event:"state",start:s.start,end:s.end,items:s.items.map(se)};default:throw new RangeError(
+`a record is of the unknown event ${s.event}`)}}function Ni({partition:s,endsAtMs:e,write:t}){let n=t&&at(t);if(!n?.applied)
+throw new RangeError("a new partition comes without its first write");return{...n,name:s,endsAt:new Date(e)}}var Ae=class{#e=[];#t=[];push(e){this.#e.push(e)}unshift(e){this.#t.push(e)}shift(){return this.#t.length===0&&([this.#t,
+this.#e]=[this.#e.reverse(),this.#t]),this.#t.pop()}},Y=class{#e;#t=new Map;#s=new Ae;#i=0;#n=0;constructor(e){this.#e=e}get size(){
 return this.#i}push(e){let t=this.#e(e);this.#t.get(t)?.add(e)||(this.#t.set(t,new Set([e])),this.#s.push(t)),this.#i++}shift(){
 let e=this.#r();if(e===void 0)return;let t=this.#s.shift(),n=this.#t.get(t);n.delete(e),this.#i--;let[i]=n,r=this.#r(),o=i&&
 r&&r.waitingSince-i.waitingSince>250;return this.#n=o?(this.#n+1)%4:0,i===void 0?this.#t.delete(t):this.#n>0?this.#s.unshift(
 t):this.#s.push(t),e}#r(){for(let e;(e=this.#s.shift())!==void 0;){let[t]=this.#t.get(e);if(t!==void 0)return this.#s.unshift(
-e),t;this.#t.delete(e)}}delete(e){!this.#t.get(this.#e(e))?.delete(e)||--this.#i>0||(this.#t.clear(),this.#s=new ve)}leading(e){
-let t=[];for(let n of this.#t.values())for(let i of n){if(!e(i))break;t.push(i)}return t}},be=class{#e=new Map;#t=new Map;#s;constructor(e){
+e),t;this.#t.delete(e)}}delete(e){!this.#t.get(this.#e(e))?.delete(e)||--this.#i>0||(this.#t.clear(),this.#s=new Ae)}leading(e){
+let t=[];for(let n of this.#t.values())for(let i of n){if(!e(i))break;t.push(i)}return t}},Te=class{#e=new Map;#t=new Map;#s;constructor(e){
 this.#s=Math.floor(e)}set(e,t){this.clear(e);let n=Math.max(Math.ceil(t),this.#s);this.#e.set(e,n),this.#t.get(n)?.add(e)||
 this.#t.set(n,new Set([e]))}clear(e){let t=this.#e.get(e);if(t===void 0)return;this.#e.delete(e);let n=this.#t.get(t);n.
 delete(e),n.size===0&&this.#t.delete(t)}takeDue(e){let t=[],n=i=>this.#t.get(i)?.forEach(r=>t.push(r));if(e-this.#s<1e3)
 for(let i=this.#s;i<=e;i++)n(i);else for(let i of this.#t.keys())i<=e&&n(i);this.#s=Math.floor(e)+1;for(let i of t)this.
-clear(i);return t}};var Ae=class{#e=new Map;#t=new Map;get holdsNone(){return this.#t.size===0}isClear(e,t){return!this.#t.has(e)&&this.#s(e)<
+clear(i);return t}};var Re=class{#e=new Map;#t=new Map;get holdsNone(){return this.#t.size===0}isClear(e,t){return!this.#t.has(e)&&this.#s(e)<
 t}countAwaited(e,t){let n=this.#s(e)+t;n>0?this.#e.set(e,n):this.#e.delete(e)}hold(e){let t=this.#t.get(e.destination)??
-new V(n=>n.route.name);this.#t.set(e.destination,t),t.push(e)}release(e){for(let[t,n]of this.#t)if(!(this.#s(t)>=e))return this.#t.
+new Y(n=>n.route.name);this.#t.set(e.destination,t),t.push(e)}release(e){for(let[t,n]of this.#t)if(!(this.#s(t)>=e))return this.#t.
 delete(t),n.size>1&&this.#t.set(t,n),n.shift()}delete(e){let t=this.#t.get(e.destination);t?.delete(e),t?.size===0&&this.#t.
-delete(e.destination)}leading(e){return[...this.#t.values()].flatMap(t=>t.leading(e))}#s(e){return this.#e.get(e)??0}};var Li=65536,Pi=262144,Ci=20,Ts={callLimit:0,destinationLimit:0,maxWaitMs:0,minTimeMs:0,avoid:!1,slow:!1},k={Good:0,Slow:1,
-Avoided:2,Unreachable:3},Te=class{node;keepalive;#e;#t;#s=new N;#i=new Ae;#n=new V(e=>e.route.name);#r=new Set;#o=0;#a=Ts;#c=0;#d=0;#u=-1/0;constructor(e,t,n,i){
-this.node=e,this.keepalive=n,this.#e=t,this.#t=i}get standing(){return this.#a===Ts||this.keepalive.suspicion>=_.Silent?
+delete(e.destination)}leading(e){return[...this.#t.values()].flatMap(t=>t.leading(e))}#s(e){return this.#e.get(e)??0}};var Oi=65536,Di=262144,$i=20,Is={callLimit:0,destinationLimit:0,maxWaitMs:0,minTimeMs:0,avoid:!1,slow:!1},k={Good:0,Slow:1,
+Avoided:2,Unreachable:3},Ie=class{node;keepalive;#e;#t;#s=new N;#i=new Re;#n=new Y(e=>e.route.name);#r=new Set;#o=0;#a=Is;#c=0;#d=0;#u=-1/0;constructor(e,t,n,i){
+this.node=e,this.keepalive=n,this.#e=t,this.#t=i}get standing(){return this.#a===Is||this.keepalive.suspicion>=_.Silent?
 k.Unreachable:this.#a.avoid?k.Avoided:this.#a.slow?k.Slow:k.Good}get isStalled(){return this.keepalive.suspicion!==_.None}get isInExcess(){
 return this.#a.maxWaitMs>0}get hasRoom(){return this.#i.holdsNone&&this.#l}get isIdle(){return this.#r.size===0&&!this.#g}get awaited(){
 return[...this.#r]}get held(){return this.#f(()=>!0)}movable(e){return this.held.filter(t=>this.#a.avoid||this.#m(e,t))}advise(e){
 this.#a=e}onHeard(e,t){this.keepalive.onHeard(e,t,this.#p),this.sendHeld(e)}pingIfDue(e){let t=this.keepalive.takePing(e);
-return t&&es(this.#M(0)),t}noteNewCall(){this.#d++}offer(e,t){let n=this.#m(e,t);if(this.#i.isClear(t.destination,this.#h)&&
+return t&&ss(this.#M(0)),t}noteNewCall(){this.#d++}offer(e,t){let n=this.#m(e,t);if(this.#i.isClear(t.destination,this.#h)&&
 n)return this.#x(e,t);t.place="held",t.node=this.node,n?this.#i.hold(t):this.#n.push(t),this.#t.set(t,t.cutoff),this.keepalive.
 onSent(e,0,"calls")}sendHeld(e){for(;this.#g;){let n=this.#a.minTimeMs===0&&this.#n.size>0&&this.#l?this.#n.shift():this.#i.
 release(this.#h);if(!n)return;this.#m(e,n)?this.#x(e,n):this.#n.push(n)}}findExcess(e){return!this.isInExcess||e<this.#u?
-[]:(this.#u=e+Ci,this.#f(t=>e-t.waitingSince>this.#a.maxWaitMs))}forget(e){e.place==="held"&&[this.#i,this.#n].forEach(t=>t.
+[]:(this.#u=e+$i,this.#f(t=>e-t.waitingSince>this.#a.maxWaitMs))}forget(e){e.place==="held"&&[this.#i,this.#n].forEach(t=>t.
 delete(e)),this.#r.delete(e)&&(this.#i.countAwaited(e.destination,-1),e.kind==="watch"&&this.#o--)}close(){this.#s.clear()}get#l(){
-return this.#h===1/0}get#h(){return this.standing>k.Slow||this.#e.bufferedAmount>=Pi?0:this.#c<this.#a.callLimit?1/0:Math.
+return this.#h===1/0}get#h(){return this.standing>k.Slow||this.#e.bufferedAmount>=Di?0:this.#c<this.#a.callLimit?1/0:Math.
 min(this.#a.destinationLimit,(this.#r.size-this.#o)/2)}get#g(){return!this.#i.holdsNone||this.#n.size>0}get#p(){return this.#r.
 size>this.#o||this.#g?"calls":this.#a.avoid||this.#a.slow?"recovery":this.#o>0?"watches":"nothing"}#m(e,t){return this.#a.
 minTimeMs===0||t.hasTimeLeft(e,this.#a.minTimeMs)}#f(e){return this.#n.leading(e).concat(this.#i.leading(e))}#x(e,t){let n=t.
-beginAttempt(e,this.node,this.keepalive.roundTripMs);Qt(this.#M(n.request.length),n),this.#c++,this.#r.add(t),this.#i.countAwaited(
+beginAttempt(e,this.node,this.keepalive.roundTripMs);ts(this.#M(n.request.length),n),this.#c++,this.#r.add(t),this.#i.countAwaited(
 t.destination,1),t.kind==="watch"&&this.#o++,this.keepalive.onSent(e,n.request.length,this.#p),this.#t.set(t,t.overdueAt(
-e+this.keepalive.uploadMs))}#M(e){return this.#s.length+e>Li&&this.#S(),this.#s.length===0&&queueMicrotask(()=>this.#S()),
-this.#s}#S(){this.#s.length>0&&this.#e.send(ts(this.#s,this.#d).take())}};var b=2,qi=3,Ni=3e3,Rs=20,Oi=500,Di=100,Is=3,$i=500,Bi=2e3,Ui=2,at={dials:0,at:-1/0,gapMs:0},ct=s=>s.stream?.standing??k.
-Unreachable,W=s=>ct(s)<=k.Slow,se=s=>s.socket!==void 0&&!s.stream,Re=class{#e;#t;#s=new Map;#i=[];#n=b;#r=[];#o=0;#a;#c;#d=new Map;constructor(e,t){
-this.#e=e,this.#t=t}setTopology(e,t,n){let i=this.#s,r=c=>i.get(c.id)?.node.url===c.url,o=Hi(t,n,c=>r(c)?-1:this.#e.random());
-this.#s=new Map,this.#d=t.nodes,this.#i=o.map(({nodes:c,roundTripMs:d},u)=>({links:c.map(h=>{let p=r(h)?i.get(h.id):{node:h,
-tier:u,since:e,failures:0};return p.tier=u,this.#s.set(h.id,p),p}),roundTripMs:d})),this.#a=t.oneSocket?this.#a??at:void 0,
+e+this.keepalive.uploadMs))}#M(e){return this.#s.length+e>Oi&&this.#S(),this.#s.length===0&&queueMicrotask(()=>this.#S()),
+this.#s}#S(){this.#s.length>0&&this.#e.send(ns(this.#s,this.#d).take())}};var b=2,Bi=3,Ui=3e3,qs=20,Hi=500,Fi=100,Ls=3,zi=500,Gi=2e3,Ki=2,dt={dials:0,at:-1/0,gapMs:0},ut=s=>s.stream?.standing??k.
+Unreachable,X=s=>ut(s)<=k.Slow,ne=s=>s.socket!==void 0&&!s.stream,qe=class{#e;#t;#s=new Map;#i=[];#n=b;#r=[];#o=0;#a;#c;#d=new Map;constructor(e,t){
+this.#e=e,this.#t=t}setTopology(e,t,n){let i=this.#s,r=c=>i.get(c.id)?.node.url===c.url,o=ji(t,n,c=>r(c)?-1:this.#e.random());
+this.#s=new Map,this.#d=t.nodes,this.#i=o.map(({nodes:c,roundTripMs:d},u)=>({links:c.map(f=>{let p=r(f)?i.get(f.id):{node:f,
+tier:u,since:e,failures:0};return p.tier=u,this.#s.set(f.id,p),p}),roundTripMs:d})),this.#a=t.oneSocket?this.#a??dt:void 0,
 this.#h(Math.min(this.#n,o.length)),this.#o=e;let a=new Set(this.#r);return[...i.values()].flatMap(c=>a.has(c)?[]:this.#f(
-e,c))}closeAll(e){return this.#a&&=at,this.#h(b),this.#o=e,this.#c=void 0,[...this.#s.values()].flatMap(t=>this.#f(e,t))}close(e,t,n){
-let i=this.#s.get(t),{failures:r}=i,[o]=this.#f(e,i),a=Math.min(Rs*2**r,Oi);i.since=e+(n.retryAfterMs??0)+T(this.#e,a),i.
+e,c))}closeAll(e){return this.#a&&=dt,this.#h(b),this.#o=e,this.#c=void 0,[...this.#s.values()].flatMap(t=>this.#f(e,t))}close(e,t,n){
+let i=this.#s.get(t),{failures:r}=i,[o]=this.#f(e,i),a=Math.min(qs*2**r,Hi);i.since=e+(n.retryAfterMs??0)+R(this.#e,a),i.
 failures=r+1,this.#t.onClosed(o,n)}stream(e){return this.#s.get(e)?.stream}get streams(){return this.#r.map(e=>e.stream).
-filter(e=>e!==void 0)}get bestStanding(){return Math.min(k.Unreachable,...this.#r.map(ct))}get isSettled(){let e=this.#r;
-return e.some(W)&&!e.some(se)}get siteLeader(){return this.#c}wayTo(e){let t=this.#s.get(e);if(t&&t.tier<b&&W(t))return"\
+filter(e=>e!==void 0)}get bestStanding(){return Math.min(k.Unreachable,...this.#r.map(ut))}get isSettled(){let e=this.#r;
+return e.some(X)&&!e.some(ne)}get siteLeader(){return this.#c}wayTo(e){let t=this.#s.get(e);if(t&&t.tier<b&&X(t))return"\
 direct";let n=this.#d.get(e);return n?`zone ${n.zone}`:"unknown"}standIn(e,t){let n=r=>(this.#s.get(r)?.tier??1/0)<b,i=n(
 e)||n(t)?t:this.#c;return i===void 0?void 0:this.stream(i)}noteLeader(e){this.#s.get(e)?.tier===0&&(this.#c=e)}isZoneStarved(e){
 let t=this.#r.filter(n=>n.tier<b);return 2*t.filter(n=>n.stream?.keepalive.isStarved(e)).length>t.length}choose(e,t,n,i){
-let r=n===void 0?void 0:this.#s.get(n)?.node.site,o,a=1/0,c=u=>{if(!W(u)||i?.(u.stream)===!1)return!1;let f=(u.node.id===
-n?8:0)+(u.tier>=b?4:0)+(ct(u)===k.Slow?2:0)+(u.node.site===r?1:0);return f<a&&(o=u.stream,a=f),f===0},d=t===void 0?void 0:
-this.#s.get(t);if(d&&d.tier<b&&c(d))return o;for(let{links:u}of this.#i.slice(0,this.#n))if(u.some((f,h)=>c(u[(e+h)%u.length])))
-break;return o}maintain(e,t){for(let n of this.#r.filter(se))n.since=Math.min(e,n.since+t),!(e-n.since<Ni)&&this.close(e,
+let r=n===void 0?void 0:this.#s.get(n)?.node.site,o,a=1/0,c=u=>{if(!X(u)||i?.(u.stream)===!1)return!1;let h=(u.node.id===
+n?8:0)+(u.tier>=b?4:0)+(ut(u)===k.Slow?2:0)+(u.node.site===r?1:0);return h<a&&(o=u.stream,a=h),h===0},d=t===void 0?void 0:
+this.#s.get(t);if(d&&d.tier<b&&c(d))return o;for(let{links:u}of this.#i.slice(0,this.#n))if(u.some((h,f)=>c(u[(e+f)%u.length])))
+break;return o}maintain(e,t){for(let n of this.#r.filter(ne))n.since=Math.min(e,n.since+t),!(e-n.since<Ui)&&this.close(e,
 n.node.id,y("unreachable",`${n.node.url} did not answer`));if(this.#a)return this.#u(e);this.#g(e);for(let n of this.#r)
-!n.socket&&e>=n.since&&this.#p(e,n);return[]}#u(e){let t=this.#r.find(W),n=t?t.tier<b?0:b:1/0,i=[];for(let r of this.#r){
-if(r.tier<n||r===t)continue;(se(r)||W(r)||r.stream?.isIdle)&&i.push(...this.#f(e,r)),r.failures=0}return n===0?this.#a=at:
-this.#l(e,this.#i.slice(0,n)),i}#l(e,t){let{dials:n,at:i,gapMs:r}=this.#a,o=t.some(d=>d.links.some(se))?$i:0;if(e-i<Math.
-max(r,o))return;let[a]=t.flatMap(({links:d})=>d.filter(se).length<Ui?d:[]).filter(d=>!d.socket&&e>=d.since).map(d=>({link:d,
-lot:d.tier+this.#e.random()})).sort((d,u)=>d.link.failures-u.link.failures||d.lot-u.lot);if(!a)return;let c=Math.min(Rs*
-2**n,Bi);this.#a={dials:n+1,at:e,gapMs:T(this.#e,c)},this.#p(e,a.link)}#h(e){this.#n=this.#a?this.#i.length:e,this.#r=this.#i.
-slice(0,this.#n).flatMap(t=>t.links)}#g(e){let t=this.#i[this.#n-1],n=this.#i.findIndex(i=>i.links.some(W));if(n<0){let i=Di+
-Is*t.roundTripMs,r=this.#r.every(o=>o.failures>0);this.#n<this.#i.length&&(r||e-this.#o>=i)&&(this.#h(this.#n+1),this.#o=
+!n.socket&&e>=n.since&&this.#p(e,n);return[]}#u(e){let t=this.#r.find(X),n=t?t.tier<b?0:b:1/0,i=[];for(let r of this.#r){
+if(r.tier<n||r===t)continue;(ne(r)||X(r)||r.stream?.isIdle)&&i.push(...this.#f(e,r)),r.failures=0}return n===0?this.#a=dt:
+this.#l(e,this.#i.slice(0,n)),i}#l(e,t){let{dials:n,at:i,gapMs:r}=this.#a,o=t.some(d=>d.links.some(ne))?zi:0;if(e-i<Math.
+max(r,o))return;let[a]=t.flatMap(({links:d})=>d.filter(ne).length<Ki?d:[]).filter(d=>!d.socket&&e>=d.since).map(d=>({link:d,
+lot:d.tier+this.#e.random()})).sort((d,u)=>d.link.failures-u.link.failures||d.lot-u.lot);if(!a)return;let c=Math.min(qs*
+2**n,Gi);this.#a={dials:n+1,at:e,gapMs:R(this.#e,c)},this.#p(e,a.link)}#h(e){this.#n=this.#a?this.#i.length:e,this.#r=this.#i.
+slice(0,this.#n).flatMap(t=>t.links)}#g(e){let t=this.#i[this.#n-1],n=this.#i.findIndex(i=>i.links.some(X));if(n<0){let i=Fi+
+Ls*t.roundTripMs,r=this.#r.every(o=>o.failures>0);this.#n<this.#i.length&&(r||e-this.#o>=i)&&(this.#h(this.#n+1),this.#o=
 e)}else if(this.#n>Math.max(b,n+1)&&t.links.every(i=>i.stream?.isIdle??!0)){for(let i of t.links)this.#f(e,i);this.#h(this.#n-
-1)}}#p(e,t){let{id:n,url:i}=t.node,r=h=>this.close(this.#e.now(),n,h),o=h=>r(y("unreachable",`${i}: ${h}`)),a=h=>(...p)=>{
-t.socket===f&&h(...p)},c=new _e,d=()=>t.stream&&this.#t.onHeard(t.stream),u=h=>{let p;try{p=c.read(h)}catch(l){return o(
-l)}if(!p)return d();if(p.error)return r(p.error);this.#t.onHeard(t.stream??=this.#m(t,f),p)},f;try{f=this.#e.open(`${i.replace(
-/^http/,"ws")}/v1/stream`,"edgeward.v1",{onOpen:a(()=>f.send(this.#t.hello())),onBytes:a(d),onMessage:a(u),onClose:a(o)})}catch(h){
-return o(h)}t.socket=f,t.since=e}#m(e,t){let n=this.#e.now(),i=(n-e.since)/(2*Is),r=new ke(n,Math.max(this.#i[e.tier].roundTripMs,
-i));return e.failures=0,new Te(e.node.id,t,r,this.#t.timers)}#f(e,t){let{socket:n,stream:i}=t;return Object.assign(t,{socket:void 0,
-stream:void 0,since:e,failures:0}),i?.close(),n?.close(),i?[i]:[]}};function Hi(s,e,t){let n=s.zones.find(a=>a.sites.includes(
-e));if(!n)throw new w(S("no_such_site",`there is no site named "${e}"`));let i=s.zones.map(({name:a},c)=>({nodes:[...s.nodes.
+1)}}#p(e,t){let{id:n,url:i}=t.node,r=f=>this.close(this.#e.now(),n,f),o=f=>r(y("unreachable",`${i}: ${f}`)),a=f=>(...p)=>{
+t.socket===h&&f(...p)},c=new be,d=()=>t.stream&&this.#t.onHeard(t.stream),u=f=>{let p;try{p=c.read(f)}catch(l){return o(
+l)}if(!p)return d();if(p.error)return r(p.error);this.#t.onHeard(t.stream??=this.#m(t,h),p)},h;try{h=this.#e.open(`${i.replace(
+/^http/,"ws")}/v1/stream`,"edgeward.v1",{onOpen:a(()=>h.send(this.#t.hello())),onBytes:a(d),onMessage:a(u),onClose:a(o)})}catch(f){
+return o(f)}t.socket=h,t.since=e}#m(e,t){let n=this.#e.now(),i=(n-e.since)/(2*Ls),r=new ve(n,Math.max(this.#i[e.tier].roundTripMs,
+i));return e.failures=0,new Ie(e.node.id,t,r,this.#t.timers)}#f(e,t){let{socket:n,stream:i}=t;return Object.assign(t,{socket:void 0,
+stream:void 0,since:e,failures:0}),i?.close(),n?.close(),i?[i]:[]}};function ji(s,e,t){let n=s.zones.find(a=>a.sites.includes(
+e));if(!n)throw new w(E("no_such_site",`there is no site named "${e}"`));let i=s.zones.map(({name:a},c)=>({nodes:[...s.nodes.
 values()].filter(d=>d.zone===a),roundTripMs:n.roundTripsMs[c]??0})),[r]=i.splice(s.zones.indexOf(n),1),o=i.map(({nodes:a,
-roundTripMs:c})=>({nodes:a.map(u=>({node:u,lot:t(u)})).sort((u,f)=>u.lot-f.lot).slice(0,qi).map(({node:u})=>u),roundTripMs:c}));
+roundTripMs:c})=>({nodes:a.map(u=>({node:u,lot:t(u)})).sort((u,h)=>u.lot-h.lot).slice(0,Bi).map(({node:u})=>u),roundTripMs:c}));
 return[{...r,nodes:r.nodes.filter(a=>a.site===e)},{...r,nodes:r.nodes.filter(a=>a.site!==e)},...o.sort((a,c)=>a.roundTripMs-
-c.roundTripMs)]}var Ie=class{#e;#t;#s;#i=0;#n=0;#r;constructor(e,t){this.#e=e,this.#t=t,this.#o(e.now(),2)}get isStopped(){return!this.#s}hold(e){
+c.roundTripMs)]}var Le=class{#e;#t;#s;#i=0;#n=0;#r;constructor(e,t){this.#e=e,this.#t=t,this.#o(e.now(),2)}get isStopped(){return!this.#s}hold(e){
 this.#n++,this.#i>e+2&&this.#o(e,2)}release(){this.#n--}stop(){this.#s?.(),this.#s=void 0}#o(e,t){this.#s?.(),this.#i=e+
 t,this.#s=this.#e.setTimer(t,this.#a)}#a=()=>{let e=this.#e.now(),t=Math.max(0,e-this.#i-3);this.#r??=e+Math.min(t,250);
-let n=e>=this.#r;n&&(this.#r=void 0),this.#o(e,this.#n>0?2:50),this.#t(e,t,n)}};var Ls=100,Fi=2e3,zi=1<<18,Ps=S("closed","the client is closed"),Le=class{stats={calls:0,retries:0,hedges:0,overloads:0,
+let n=e>=this.#r;n&&(this.#r=void 0),this.#o(e,this.#n>0?2:50),this.#t(e,t,n)}};var Ps=100,Vi=2e3,Wi=1<<18,Cs=E("closed","the client is closed"),Pe=class{stats={calls:0,retries:0,hedges:0,overloads:0,
 silences:0};#e;#t;#s;#i;#n;#r;#o=new Map;#a=new Set;#c=new Map;#d;#u=y("unreachable","no node is serving");#l={version:0,
-node:-1};#h=-1/0;constructor(e,t,n,i){let r=e.now();this.#e=e,this.#d=n,this.#t=i,this.#i=new be(r),this.#r=new Ee(r),this.#s=
-new Re(e,{timers:this.#i,hello:()=>Jt(this.#d.token,this.#d.site,!e.hearsBytes),onHeard:(o,a)=>this.#A(o,a),onClosed:(o,a)=>this.#L(
-o,a)}),this.#s.setTopology(r,t,n.site),this.#n=new Ie(e,(...o)=>this.#g(...o)),this.#s.maintain(r,0)}get identity(){return this.#d}get isSettled(){
+node:-1};#h=-1/0;constructor(e,t,n,i){let r=e.now();this.#e=e,this.#d=n,this.#t=i,this.#i=new Te(r),this.#r=new _e(r),this.#s=
+new qe(e,{timers:this.#i,hello:()=>es(this.#d.token,this.#d.site,!e.hearsBytes),onHeard:(o,a)=>this.#A(o,a),onClosed:(o,a)=>this.#q(
+o,a)}),this.#s.setTopology(r,t,n.site),this.#n=new Le(e,(...o)=>this.#g(...o)),this.#s.maintain(r,0)}get identity(){return this.#d}get isSettled(){
 return this.#s.isSettled}get newestCatalog(){return this.#l}get nearestNode(){return this.#s.choose(this.stats.calls,void 0,
-void 0)?.node}start(e){let t=this.#e.now(),n=new ue(t,++this.stats.calls,e);return this.#n.isStopped?n.fail(Ps):this.#o.
+void 0)?.node}start(e){let t=this.#e.now(),n=new le(t,++this.stats.calls,e);return this.#n.isStopped?n.fail(Cs):this.#o.
 size>=this.#t?n.fail(y("overloaded","this client has too many calls under way")):(this.#o.set(n.serial,n),n.kind!=="watc\
 h"&&this.#n.hold(t),this.#f(t,n)?.noteNewCall()),n}abandon(e,t){e.place!=="ended"&&this.#w(e).abandon(t)}noteLeader(e,t,n=t){
-this.#c.size>=zi&&this.#c.clear(),this.#c.set(e.name,n<<16|t),this.#s.noteLeader(t)}setTopology(e){let t=this.#e.now();this.#k(
+this.#c.size>=Wi&&this.#c.clear(),this.#c.set(e.name,n<<16|t),this.#s.noteLeader(t)}setTopology(e){let t=this.#e.now();this.#k(
 t,this.#s.setTopology(t,e,this.#d.site))}setIdentity(e,t){if(this.#n.isStopped)return;let n=this.#e.now(),i=this.#s.setTopology(
 n,t,e.site);this.#d=e,this.#k(n,[...i,...this.#s.closeAll(n)]),this.#s.maintain(n,0)}redialAvoided(){let e=y("not_servin\
 g","every node has asked to be avoided");for(let t of this.#s.streams)t.standing!==k.Avoided||!t.isIdle||this.#s.close(this.#e.
-now(),t.node,e)}close(){this.#n.stop();for(let e of this.#o.values())this.abandon(e,Ps);this.#s.closeAll(this.#e.now())}#g(e,t,n){
+now(),t.node,e)}close(){this.#n.stop();for(let e of this.#o.values())this.abandon(e,Cs);this.#s.closeAll(this.#e.now())}#g(e,t,n){
 if(this.#r.onTick(e),n)for(let o of this.#i.takeDue(e))this.#b(e,o);let i=e<this.#h||this.#s.isZoneStarved(e);for(let o of this.#s.
 streams)this.#I(e,o,t,i);let r=this.#s.maintain(e,t);r.length>0&&this.#k(e,r)}#p(e){let t=this.#c.get(e.route.name);if(t===
 void 0)return;let n=t&65535;if(this.#s.wayTo(n)==="direct")return n;let i=this.#s.standIn(n,t>>>16);return i?.hasRoom&&!i.
@@ -460,77 +468,77 @@ i):this.#E(i);for(let i of n)this.#f(e,i)}#M(e,t,n,i){if(!t.mayHedge(e)||e<this.
 o=this.#s.choose(t.route.hash,this.#p(t),n,r);if(!(!o||o.node===n||!this.#r.spend(i)))return this.stats.hedges++,o}#S(e,t,n){
 let i=this.#M(e,t,t.node,n);return i?(this.#y(t),t.waitingSince=e,i.offer(e,t),!0):!1}#_(e,t){let n=t.retryNeed;e>=t.cutoff?
 this.#E(t):!n||this.#r.spend(n)?(this.stats.retries++,t.wasRetried=n!==void 0,t.waitingSince=e,this.#f(e,t)):this.#i.set(
-t,Math.min(e+T(this.#e,Ls),t.cutoff))}#E(e){e.place==="held"?(this.stats.overloads++,this.#w(e).fail(Fe(e.node))):e.place===
+t,Math.min(e+R(this.#e,Ps),t.cutoff))}#E(e){e.place==="held"?(this.stats.overloads++,this.#w(e).fail(Ge(e.node))):e.place===
 "parked"&&this.#s.bestStanding===k.Avoided?this.#w(e).fail(y("not_serving","every node has asked to be avoided")):e.hasError?
 this.#w(e).fail(this.#u):(this.#y(e),this.#i.set(e,e.deadline))}#b(e,t){if(e<this.#h&&t.renew(e)&&t.place!=="resting")return this.#i.
 set(t,t.place==="sent"?t.deadline:t.cutoff);if(t.place==="held"||t.place==="parked")return this.#E(t);if(e>=t.deadline){
 let n=y("timed_out",`no answer came from n${t.node} in time`),i=t.place==="sent"?n:this.#u;this.#w(t).fail(i)}else if(t.
-place==="resting")this.#_(e,t);else if(!this.#S(e,t,"overdueHedge")){let n=e+T(this.#e,Ls);this.#i.set(t,t.mayHedge(n)?n:
+place==="resting")this.#_(e,t);else if(!this.#S(e,t,"overdueHedge")){let n=e+R(this.#e,Ps);this.#i.set(t,t.mayHedge(n)?n:
 t.deadline)}}#A(e,t){let n=this.#e.now(),{standing:i}=e;if(t){e.advise(t.advice),t.catalogVersion>this.#l.version&&(this.#l=
 {version:t.catalogVersion,node:e.node});for(let r of t.down??[])this.#s.stream(r)?.keepalive.onSaidDown();for(let r of t.
 replies)this.#T(n,e,r)}e.onHeard(n,t?t.pong?"pong":"batch":"part"),(t?.receiving||e.keepalive.isInSlowMessage(n))&&(this.#h=
-n+Fi),e.standing!==i&&this.#x(n)}#T(e,t,n){let i=this.#o.get(Lt(n.tag));if(!i)return;let r=i.onReply(e,t.node,n),o=(n.response??
+n+Vi),e.standing!==i&&this.#x(n)}#T(e,t,n){let i=this.#o.get(Pt(n.tag));if(!i)return;let r=i.onReply(e,t.node,n),o=(n.response??
 n.error)?.leader;if(o!==void 0&&this.noteLeader(i.route,o,n.successor),n.response&&n.more)return i.push(n.response);if(n.
 response)return this.#r.onSuccess(r&&i.wasRetried),this.#w(i).succeed(n.response);let a=n.error??{reason:"unspecified",fate:"\
 unknown",message:"no response"};a.reason==="no_such_keyspace"&&(a={...a,fate:"refused"}),i.onError(a),r&&this.#R(e,i,t,a)}#R(e,t,n,i){
 this.#y(t);let r=i.reason==="overloaded",o=i.fate==="refused"||i.reason==="request_id_expired"||i.reason==="request_id_f\
 rom_future"||r&&n.isInExcess;r&&(this.stats.overloads++,t.leaving=void 0),t.excuse(i.retryAfterMs??0);let a=e+(i.retryAfterMs??
-0)+T(this.#e,t.backoffMs);o||a>=t.cutoff?this.#E(t):this.#i.set(t,a)}#I(e,t,n,i){t.sendHeld(e);let{hasRoom:r,keepalive:o,
+0)+R(this.#e,t.backoffMs);o||a>=t.cutoff?this.#E(t):this.#i.set(t,a)}#I(e,t,n,i){t.sendHeld(e);let{hasRoom:r,keepalive:o,
 node:a}=t;for(let d of t.findExcess(e))this.#E(d);if(t.pingIfDue(e))return;let c=o.judge(e,n,i);if(c===_.Stalled){let d=r?
 t.awaited.filter(u=>u.mayHedgeStall):[];for(let u of d)this.#S(e,u,"stallHedge")}else if(c!==void 0){if(this.#u=y("unrea\
-chable",`n${a} went silent`),c===_.Dead)return this.#s.close(e,a,this.#u);this.stats.silences++,this.#v(e,t.awaited)}}#L(e,t){
+chable",`n${a} went silent`),c===_.Dead)return this.#s.close(e,a,this.#u);this.stats.silences++,this.#v(e,t.awaited)}}#q(e,t){
 if(e&&(t.reason==="malformed"||t.reason==="request_too_large")&&(t=y("unreachable",t.message)),this.#u=t,this.#k(this.#e.
 now(),e?[e]:[]),t.fate==="refused"&&this.#s.bestStanding>k.Slow)for(let n of this.#a)this.#w(n).fail(t)}#k(e,t){if(t.length!==
 0){for(let n of t.flatMap(i=>i.held))n.place="parked",this.#a.add(n);this.#v(e,t.flatMap(n=>n.awaited))}}#v(e,t){for(let n of t)
 this.#y(n);for(let n of t)this.#_(e,n);this.#x(e)}#y(e){e.place==="parked"?this.#a.delete(e):e.place!=="resting"&&this.#s.
 stream(e.node)?.forget(e),e.place==="sent"&&(e.leaving=e.node),e.place="resting"}#w(e){return this.#y(e),this.#i.clear(e),
-this.#o.delete(e.serial),e.kind!=="watch"&&this.#n.release(),e}};var Y=Array.from({length:256},(s,e)=>e.toString(16).padStart(2,"0")),Gi=10,Pe=new Uint8Array(256*Gi),dt=Pe.length;function Cs(s){
-dt===Pe.length&&(crypto.getRandomValues(Pe),dt=0);let e=()=>Pe[dt++],t=()=>Y[e()]+Y[e()],n=Math.floor(s).toString(16).padStart(
-12,"0"),i=Y[112|e()&15]+Y[e()],r=Y[128|e()&63]+Y[e()];return`${n.slice(0,8)}-${n.slice(8)}-${i}-${r}-${t()}${t()}${t()}`}var Ki=5e3,ji=2e5,Vi=250,Wi=500,qs=10,Ns=3,Ce=class s{dispatcher;timeoutMs;#e;#t;#s;#i;#n=new AbortController;#r=new WeakMap;#o;#a;static async open(e,t,n){
-let{addresses:i,signal:r,timeoutMs:o=Ki}=t,a=t.token.trim(),c={urls:Ms(i),token:a,timeoutMs:o,signal:r,urlOf:n},d=await j(
-e,c),u=t.site??d.node?.site??"";u&&!d.topology.zones.some(g=>g.sites.includes(u))&&(d=await j(e,{...c,site:u}));let f=await ks(
-e,c,d,u),h=f.follow(d),p=new s(e,c,f,h,{...t,token:a,site:u}),l=e.now()+Vi;for(;!p.dispatcher.isSettled&&e.now()<l;)await K(
-e,1);return p}constructor(e,t,n,i,{token:r,site:o,maxCalls:a=ji,now:c=Date.now}){this.dispatcher=new Le(e,i,{token:r,site:o},
+this.#o.delete(e.serial),e.kind!=="watch"&&this.#n.release(),e}};var Z=Array.from({length:256},(s,e)=>e.toString(16).padStart(2,"0")),Yi=10,Ce=new Uint8Array(256*Yi),ht=Ce.length;function Ns(s){
+ht===Ce.length&&(crypto.getRandomValues(Ce),ht=0);let e=()=>Ce[ht++],t=()=>Z[e()]+Z[e()],n=Math.floor(s).toString(16).padStart(
+12,"0"),i=Z[112|e()&15]+Z[e()],r=Z[128|e()&63]+Z[e()];return`${n.slice(0,8)}-${n.slice(8)}-${i}-${r}-${t()}${t()}${t()}`}var Xi=5e3,Zi=2e5,Ji=250,Qi=500,Os=10,Ds=3,Ne=class s{dispatcher;timeoutMs;#e;#t;#s;#i;#n=new AbortController;#r=new WeakMap;#o;#a;static async open(e,t,n){
+let{addresses:i,signal:r,timeoutMs:o=Xi}=t,a=t.token.trim(),c={urls:Es(i),token:a,timeoutMs:o,signal:r,urlOf:n},d=await W(
+e,c),u=t.site??d.node?.site??"";u&&!d.topology.zones.some(g=>g.sites.includes(u))&&(d=await W(e,{...c,site:u}));let h=await vs(
+e,c,d,u),f=h.follow(d),p=new s(e,c,h,f,{...t,token:a,site:u}),l=e.now()+Ji;for(;!p.dispatcher.isSettled&&e.now()<l;)await V(
+e,1);return p}constructor(e,t,n,i,{token:r,site:o,maxCalls:a=Zi,now:c=Date.now}){this.dispatcher=new Pe(e,i,{token:r,site:o},
 a),this.timeoutMs=t.timeoutMs,this.#e=e,this.#t={...t,signal:this.#n.signal},this.#s=n,this.#i=c,this.#o=i,this.#u()}get topology(){
-return this.#o}newRequestId(){return Cs(this.#i())}setSite(e){let{identity:t}=this.dispatcher;if(e!==t.site){if(!this.#o.
+return this.#o}newRequestId(){return Ns(this.#i())}setSite(e){let{identity:t}=this.dispatcher;if(e!==t.site){if(!this.#o.
 zones.some(n=>n.sites.includes(e))){this.#a=e;let n=`this client has not heard of a site named "${e}": if it is new, try\
  again`;throw new w(y("no_such_site",n))}this.dispatcher.setIdentity({...t,site:e},this.#o)}}call(e,t,n,{signal:i,timeoutMs:r=this.
-timeoutMs,onTrace:o,onPush:a,isPatient:c=e==="watch"}={},d){return new Promise((u,f)=>{if(!(r>0&&r<1/0))throw new RangeError(
-"timeoutMs is not a time");if(i?.aborted)throw new w(q(i));let h={kind:e,route:t,request:n,requestId:d,timeoutMs:r,isPatient:c,
-onTrace:o,onPush:a,resolve:u,reject:f};i?this.#c(h,i):this.dispatcher.start(h)})}pause(e,t){return K(this.#e,T(this.#e,e),
+timeoutMs,onTrace:o,onPush:a,isPatient:c=e==="watch"}={},d){return new Promise((u,h)=>{if(!(r>0&&r<1/0))throw new RangeError(
+"timeoutMs is not a time");if(i?.aborted)throw new w(C(i));let f={kind:e,route:t,request:n,requestId:d,timeoutMs:r,isPatient:c,
+onTrace:o,onPush:a,resolve:u,reject:h};i?this.#c(f,i):this.dispatcher.start(f)})}pause(e,t){return V(this.#e,R(this.#e,e),
 t)}close(){this.#n.abort(),this.dispatcher.close()}#c(e,t){let n=this.#r.get(t)??this.#d(t),i=()=>this.dispatcher.abandon(
-r,q(t));n.add(i);let r=this.dispatcher.start({...e,resolve(o){n.delete(i),e.resolve(o)},reject(o){n.delete(i),e.reject(o)}})}#d(e){
+r,C(t));n.add(i);let r=this.dispatcher.start({...e,resolve(o){n.delete(i),e.resolve(o)},reject(o){n.delete(i),e.reject(o)}})}#d(e){
 let t=new Set;return e.addEventListener("abort",()=>t.forEach(n=>n()),{once:!0}),this.#r.set(e,t),t}async#u(){let{signal:e}=this.#n,
-t=new Set;for(let n=0;!e.aborted;){await K(this.#e,Wi,e);let{newestCatalog:i,nearestNode:r,identity:o}=this.dispatcher;n=
-r===void 0?n+1:0,n%Ns===Ns-1&&this.dispatcher.redialAvoided();let c=n%qs===qs-1,d=this.#a;if(this.#a=void 0,i.version<=this.#o.
-catalogVersion&&!c&&!d)continue;let u=[i.node,r??-1].map(l=>this.#o.nodes.get(l)),f=new Set([...this.#o.nodes.values()].
-map(l=>l.url));f.forEach(l=>t.add(l)),this.#s.seeds.forEach(l=>t.delete(l));let h=this.#t.urls.filter(l=>f.has(l)||!t.has(
-l)),p=[...u.flatMap(l=>l?.url??[]),...h.length?h:f];try{let l={...this.#t,urls:p,token:o.token,site:d},g=await j(this.#e,
+t=new Set;for(let n=0;!e.aborted;){await V(this.#e,Qi,e);let{newestCatalog:i,nearestNode:r,identity:o}=this.dispatcher;n=
+r===void 0?n+1:0,n%Ds===Ds-1&&this.dispatcher.redialAvoided();let c=n%Os===Os-1,d=this.#a;if(this.#a=void 0,i.version<=this.#o.
+catalogVersion&&!c&&!d)continue;let u=[i.node,r??-1].map(l=>this.#o.nodes.get(l)),h=new Set([...this.#o.nodes.values()].
+map(l=>l.url));h.forEach(l=>t.add(l)),this.#s.seeds.forEach(l=>t.delete(l));let f=this.#t.urls.filter(l=>h.has(l)||!t.has(
+l)),p=[...u.flatMap(l=>l?.url??[]),...f.length?f:h];try{let l={...this.#t,urls:p,token:o.token,site:d},g=await W(this.#e,
 l),m=g.topology.catalogVersion-this.#o.catalogVersion,M=g.url!==this.#s.url&&this.#s.seeds.includes(g.url);if(e.aborted||
-m<=0&&!M)continue;let R=m>0?g:{...g,topology:this.#o},L=this.#s.follow(R);this.dispatcher.setTopology(L),this.#o=L}catch(l){
-if(!(l instanceof w))throw l}}}};var Yi={...ys,hearsBytes:!1,async get(s,e,t){return(await fetch(s,{headers:e,signal:t,cache:"no-store"})).text()},open(s,e,{
+m<=0&&!M)continue;let T=m>0?g:{...g,topology:this.#o},re=this.#s.follow(T);this.dispatcher.setTopology(re),this.#o=re}catch(l){
+if(!(l instanceof w))throw l}}}};var er={...Ms,hearsBytes:!1,async get(s,e,t){return(await fetch(s,{headers:e,signal:t,cache:"no-store"})).text()},open(s,e,{
 onOpen:t,onMessage:n,onClose:i}){let r=new WebSocket(s,e),o=". Is the node up, and this page's origin in its --allow-ori\
 gin?";return r.binaryType="arraybuffer",r.onopen=()=>{o="",t()},r.onmessage=({data:a})=>n(new Uint8Array(a)),r.onclose=({
-code:a})=>i(`the socket closed with code ${a}${o}`),r}};async function Os(s){let e=(t,n)=>n??`https://${t}`;return new Se(
-await Ce.open(Yi,s,e))}var v=s=>document.getElementById(s),Xi=s=>new Promise(e=>setTimeout(e,s)),Ds=(s,e)=>Math.hypot(s.x-e.x,(s.y-e.y)/2),ht=s=>JSON.
-parse(s.text),ft=s=>{v("trouble").textContent=s.message};addEventListener("unhandledrejection",({reason:s})=>ft(s));addEventListener(
-"error",({error:s})=>ft(s));async function $s(s){let e={authorization:`Bearer ${location.hash.split("=")[1]}`},t=await(await fetch(
-s,{method:"POST",headers:e})).json();if(t.error)throw new Error(t.error.message);return t}var{name:ne,token:Zi,addresses:Ji}=await $s(
-"/game/join"),De=await Os({addresses:Ji,token:Zi,site:"paris"}),Bs=De.partition("local","game/world"),Us=s=>De.partition(
-"local",`game/player/${s}`),lt=Us(ne),Hs=[...document.querySelectorAll("section")],A={x:5,y:20+Math.random()*60},qe={...A},
-ut=new Map,Oe=[],Ne,Fs=(s,e)=>lt.put(`input/${s}`,e);function Qi(){let s=Math.min(1,.9/Ds(A,qe));A.x+=(qe.x-A.x)*s,A.y+=
-(qe.y-A.y)*s,pt(ne,"player me",A).textContent=ne,De.setSite(Hs[Math.min(2,Math.floor(A.x/100*3))].dataset.site)}async function er(){
-let s=performance.now();({leader:Ne}=await lt.put("input/position",JSON.stringify(A),{ttlMs:1e4}));let e=De.topology.nodes.
-get(Ne??-1);v("latency").textContent=`${(performance.now()-s).toFixed(0)} ms`,v("leader").textContent=`n${Ne} in ${e?.site}`,
-v("trouble").textContent="";for(let t of Hs)t.classList.toggle("leads",e?.zone.endsWith(t.dataset.site)===!0);for(let t of ut.
-values())Ds(A,ht(t))<2&&await Fs(t.key,ne)}async function tr(){for await(let{items:s}of Bs.mirror({prefix:"lantern/"})){
-for(let e of ut.keys())s.has(e)||zs(e);for(let[e,t]of s)pt(e,"lantern",ht(t));ut=s}}async function sr(){for await(let{items:s}of lt.
-mirror({prefix:"lantern/"}))Oe=[...s.keys()],v("lanterns").textContent=String(Oe.length)}async function nr(){let s=new Set(
-[ne]);for await(let{items:e}of Bs.mirror({prefix:"player/"}))for(let t of e.keys()){let n=t.slice(7);s.has(n)||(s.add(n),
-ir(n).finally(()=>s.delete(n)))}}async function ir(s){for await(let{items:e}of Us(s).mirror({prefix:"input/position"})){
-let t=e.get("input/position");if(!t)return zs(s);let n=pt(s,"player",ht(t));n.textContent=s,n.onclick=i=>{i.stopPropagation(),
-Oe[0]&&Fs(Oe[0],s)}}}function pt(s,e,{x:t,y:n}){let i=v(s)??v("map").appendChild(document.createElement("div"));return Object.
-assign(i.style,{left:`${t}%`,top:`${n}%`}),Object.assign(i,{id:s,className:e})}function zs(s){document.getElementById(s)?.
+code:a})=>i(`the socket closed with code ${a}${o}`),r}};async function $s(s){let e=(t,n)=>n??`https://${t}`;return new ke(
+await Ne.open(er,s,e))}var v=s=>document.getElementById(s),tr=s=>new Promise(e=>setTimeout(e,s)),Bs=(s,e)=>Math.hypot(s.x-e.x,(s.y-e.y)/2),lt=s=>JSON.
+parse(s.text),pt=s=>{v("trouble").textContent=s.message};addEventListener("unhandledrejection",({reason:s})=>pt(s));addEventListener(
+"error",({error:s})=>pt(s));async function Us(s){let e={authorization:`Bearer ${location.hash.split("=")[1]}`},t=await(await fetch(
+s,{method:"POST",headers:e})).json();if(t.error)throw new Error(t.error.message);return t}var{name:ie,token:sr,addresses:nr}=await Us(
+"/game/join"),Be=await $s({addresses:nr,token:sr,site:"paris"}),Hs=Be.partition("local","game/world"),Fs=s=>Be.partition(
+"local",`game/player/${s}`),gt=Fs(ie),zs=[...document.querySelectorAll("section")],A={x:5,y:20+Math.random()*60},Oe={...A},
+ft=new Map,$e=[],De,Gs=(s,e)=>gt.put(`input/${s}`,e);function ir(){let s=Math.min(1,.9/Bs(A,Oe));A.x+=(Oe.x-A.x)*s,A.y+=
+(Oe.y-A.y)*s,mt(ie,"player me",A).textContent=ie,Be.setSite(zs[Math.min(2,Math.floor(A.x/100*3))].dataset.site)}async function rr(){
+let s=performance.now();({leader:De}=await gt.put("input/position",JSON.stringify(A),{ttlMs:1e4}));let e=Be.topology.nodes.
+get(De??-1);v("latency").textContent=`${(performance.now()-s).toFixed(0)} ms`,v("leader").textContent=`n${De} in ${e?.site}`,
+v("trouble").textContent="";for(let t of zs)t.classList.toggle("leads",e?.zone.endsWith(t.dataset.site)===!0);for(let t of ft.
+values())Bs(A,lt(t))<2&&await Gs(t.key,ie)}async function or(){for await(let{items:s}of Hs.mirror({prefix:"lantern/"})){
+for(let e of ft.keys())s.has(e)||Ks(e);for(let[e,t]of s)mt(e,"lantern",lt(t));ft=s}}async function ar(){for await(let{items:s}of gt.
+mirror({prefix:"lantern/"}))$e=[...s.keys()],v("lanterns").textContent=String($e.length)}async function cr(){let s=new Set(
+[ie]);for await(let{items:e}of Hs.mirror({prefix:"player/"}))for(let t of e.keys()){let n=t.slice(7);s.has(n)||(s.add(n),
+dr(n).finally(()=>s.delete(n)))}}async function dr(s){for await(let{items:e}of Fs(s).mirror({prefix:"input/position"})){
+let t=e.get("input/position");if(!t)return Ks(s);let n=mt(s,"player",lt(t));n.textContent=s,n.onclick=i=>{i.stopPropagation(),
+$e[0]&&Gs($e[0],s)}}}function mt(s,e,{x:t,y:n}){let i=v(s)??v("map").appendChild(document.createElement("div"));return Object.
+assign(i.style,{left:`${t}%`,top:`${n}%`}),Object.assign(i,{id:s,className:e})}function Ks(s){document.getElementById(s)?.
 remove()}v("map").onclick=({clientX:s,clientY:e})=>{let{left:t,top:n,width:i,height:r}=v("map").getBoundingClientRect();
-qe={x:(s-t)/i*100,y:(e-n)/r*100}};v("kill").onclick=()=>$s(`/demo/kill/node/${Ne}`);v("again").setAttribute("href",location.
-href);setInterval(Qi,30);for(let s of[tr,sr,nr])s();for(;;)await Promise.all([er().catch(ft),Xi(100)]);
+Oe={x:(s-t)/i*100,y:(e-n)/r*100}};v("kill").onclick=()=>Us(`/demo/kill/node/${De}`);v("again").setAttribute("href",location.
+href);setInterval(ir,30);for(let s of[or,ar,cr])s();for(;;)await Promise.all([rr().catch(pt),tr(100)]);

@@ -1,4 +1,4 @@
-//! Consumes a keyspace's feed, as one of a group.
+//! Consumes a keyspace's feed as one of a group, or a queue's timers as one of its workers.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use edgeward_api::call::Request;
-use edgeward_api::{Error, Fate, FeedRecord, FeedRequest, FeedResponse, Reason, Topology};
+use edgeward_api::{Error, Fate, FeedRecord, FeedRequest, FeedResponse, Reason, Timer, Topology};
 use futures_util::future::{BoxFuture, join_all};
 use futures_util::stream::{FuturesUnordered, StreamExt};
 use tokio::time::{Instant, timeout_at};
@@ -33,13 +33,55 @@ pub struct Feed {
     given: Vec<(u32, Bytes)>,
 }
 
+/// One worker. It gets each of a queue's due timers, and again after its lease, until somebody has
+/// [acknowledged](crate::Transaction::acknowledge) it.
+#[must_use]
+pub struct Timers(Feed);
+
 impl Client {
+    /// Joins the workers of a queue, which needs no setting up.
+    pub fn timers(&self, keyspace: impl Into<String>, queue: impl Into<String>) -> Timers {
+        let mut feed = self.feed(keyspace, "");
+        feed.request.queue = queue.into();
+        Timers(feed)
+    }
+
     /// Joins a group that `edgeward keyspace alter` has added.
     pub fn feed(&self, keyspace: impl Into<String>, group: impl Into<String>) -> Feed {
         let (keyspace, group, consumer) = (keyspace.into(), group.into(), rand::random());
         let request = FeedRequest { keyspace, group, consumer, ..Default::default() };
         let (zones, topology, receipts, polls, given) = Default::default();
         Feed { client: self.clone(), request, zones, topology, receipts, polls, given }
+    }
+}
+
+impl Timers {
+    /// Takes only the timers of partitions that are led in these zones. Other workers must take the rest.
+    pub fn zones(self, zones: impl IntoIterator<Item = impl Into<String>>) -> Self {
+        Self(self.0.zones(zones))
+    }
+
+    /// For how long a timer waits to be acknowledged, before it comes again. 10 s by default.
+    pub fn lease(self, lease: Duration) -> Self {
+        Self(self.0.lease(lease))
+    }
+
+    /// The most timers that it takes from each node at once. 64 by default.
+    pub fn limit(mut self, limit: u32) -> Self {
+        self.0.request.limit = limit;
+        self
+    }
+
+    /// The next batch, which is never empty. It waits out every passing failure, and is safe to cancel.
+    pub async fn next(&mut self) -> Result<Vec<Timer>, Error> {
+        self.0.ack();
+        Ok(self.0.take().await?.timers)
+    }
+
+    /// Gives back the timers that [`Self::next`] has yet to return. The others keep their leases.
+    pub async fn close(mut self) {
+        self.0.receipts.extend(std::mem::take(&mut self.0.given));
+        self.0.close().await;
     }
 }
 
@@ -59,19 +101,19 @@ impl Feed {
     /// It waits out every passing failure, and is safe to cancel.
     pub async fn next(&mut self) -> Result<Vec<FeedRecord>, Error> {
         std::mem::take(&mut self.given).into_iter().for_each(|(node, _)| self.poll(node, false));
-        self.take().await
+        Ok(self.take().await?.records)
     }
 
     /// Like [`Self::next`], with the batches that other nodes give within this time of the first.
     pub async fn gather(&mut self, time: Duration) -> Result<Vec<FeedRecord>, Error> {
         let (mut records, deadline) = (self.next().await?, Instant::now() + time);
         while let Ok(more) = timeout_at(deadline, self.take()).await {
-            records.extend(more?);
+            records.extend(more?.records);
         }
         Ok(records)
     }
 
-    async fn take(&mut self) -> Result<Vec<FeedRecord>, Error> {
+    async fn take(&mut self) -> Result<FeedResponse, Error> {
         loop {
             self.follow_topology()?;
             let Some((node, result)) = self.polls.next().await else {
@@ -79,11 +121,11 @@ impl Feed {
                 return std::future::pending().await;
             };
             match result {
-                Ok(FeedResponse { records, receipt, .. }) => {
+                Ok(it) => {
                     self.receipts.insert(node, Bytes::new());
-                    if !records.is_empty() {
-                        self.given.push((node, receipt));
-                        return Ok(records);
+                    if !it.records.is_empty() || !it.timers.is_empty() {
+                        self.given.push((node, it.receipt.clone()));
+                        return Ok(it);
                     }
                     self.poll(node, false);
                 }

@@ -100,6 +100,24 @@ impl Transaction {
         self.action(action::Kind::Get(action::Get { key: key.into() }))
     }
 
+    /// Sets a timer in the partition. Workers get it from [`crate::Client::timers`] once the `delay` has passed
+    /// since the time in the request's ID.
+    pub fn enqueue(
+        self,
+        queue: impl Into<String>,
+        payload: impl Into<Bytes>,
+        delay: Duration,
+    ) -> Self {
+        let (queue, payload, delay_ms) = (queue.into(), payload.into(), millis(delay));
+        self.action(action::Kind::Enqueue(action::Enqueue { queue, payload, delay_ms }))
+    }
+
+    /// Only if the timer with this key is still there, and removes it. So the rest of the transaction happens once.
+    pub fn acknowledge(self, key: impl Into<Bytes>) -> Self {
+        let key = key.into();
+        self.if_exists(key.clone()).delete(key)
+    }
+
     fn condition(mut self, key: impl Into<Bytes>, compare: Compare, test: Test) -> Self {
         let (key, compare) = (key.into(), compare.into());
         self.conditions.push(Condition { key, compare, test: Some(test) });

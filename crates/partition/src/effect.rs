@@ -62,6 +62,8 @@ pub enum Effect {
     Settle(Box<Leftover>),
     /// What it keeps for its keyspace's feed, if it leads and any group has yet to acknowledge something.
     Backlog(Option<Backlog>),
+    /// Whether it leads and has timers, of which some may be new. `None` if only a page can tell.
+    Timers(Option<bool>),
     /// It has taken the lead, and a [`Self::Backlog`] is to follow.
     UnseenBacklog {
         /// Whether the last leader gave it up, and so speaks for it a little longer.

@@ -13,7 +13,7 @@ use tokio::sync::oneshot;
 
 use crate::messages::{Object, give, give_response, raise, take, take_request};
 use crate::runner::{Runner, closed, duration};
-use crate::streams::{Feed, State, Watch, state};
+use crate::streams::{Feed, State, Timers, Watch, state};
 use crate::transfers::{Transfer, raise_for_transfer};
 
 /// A partition's keyspace and name.
@@ -145,6 +145,17 @@ impl Connection {
     ) -> PyResult<Feed> {
         let feed = self.client()?.feed(keyspace, group).zones(zones).lease(duration(lease)?);
         Ok(Feed::new(feed, &self.runner))
+    }
+
+    fn timers(
+        &self,
+        source: (String, String),
+        zones: Vec<String>,
+        lease: f64,
+        limit: u32,
+    ) -> PyResult<Timers> {
+        let timers = self.client()?.timers(source.0, source.1).zones(zones).limit(limit);
+        Ok(Timers::new(timers.lease(duration(lease)?), &self.runner))
     }
 
     fn transfer(

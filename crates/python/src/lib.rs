@@ -14,7 +14,7 @@ mod _native {
     #[pymodule_export]
     use crate::connection::Connection;
     #[pymodule_export]
-    use crate::streams::{Feed, Watch};
+    use crate::streams::{Feed, Timers, Watch};
     #[pymodule_export]
     use crate::transfers::Transfer;
 }

@@ -1,4 +1,4 @@
-//! Watches and consumers of feeds. Threads that share one take turns.
+//! Watches, consumers of feeds, and workers. Threads that share one take turns.
 
 use std::sync::Arc;
 
@@ -77,6 +77,38 @@ impl Feed {
         self.runner.wait(py, async {
             if let Some(feed) = self.feed.lock().await.take() {
                 feed.close().await;
+            }
+        })
+    }
+}
+
+#[pyclass(frozen, module = "edgeward._native")]
+pub(crate) struct Timers {
+    /// `None` once it is closed.
+    timers: Mutex<Option<client::Timers>>,
+    runner: Arc<Runner>,
+}
+
+impl Timers {
+    pub(crate) fn new(timers: client::Timers, runner: &Arc<Runner>) -> Self {
+        Self { timers: Mutex::new(Some(timers)), runner: runner.clone() }
+    }
+}
+
+#[pymethods]
+impl Timers {
+    fn next<'py>(&self, py: Python<'py>, timeout: Option<f64>) -> PyResult<Vec<Object<'py>>> {
+        let next = async {
+            PyResult::Ok(self.timers.lock().await.as_mut().ok_or_else(closed)?.next().await)
+        };
+        let timers = self.runner.wait_at_most(py, timeout, next)??.map_err(raise)?;
+        timers.iter().map(|it| give(py, it)).collect()
+    }
+
+    fn close(&self, py: Python<'_>) -> PyResult<()> {
+        self.runner.wait(py, async {
+            if let Some(timers) = self.timers.lock().await.take() {
+                timers.close().await;
             }
         })
     }

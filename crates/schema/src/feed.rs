@@ -6,9 +6,9 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use edgeward_paxos::PartitionId;
-use edgeward_store::Party;
 use edgeward_store::feed::{GroupId, Owed, Position, Stretch, Terms};
 use edgeward_store::limits::MAX_KEY_BYTES;
+use edgeward_store::{Item, Party};
 use edgeward_topology::NodeId;
 use serde::{Deserialize, Serialize};
 
@@ -16,6 +16,10 @@ use serde::{Deserialize, Serialize};
 pub const MAX_GROUPS: usize = 16;
 /// The most partitions that one batch tells of.
 pub const MAX_BATCH_PARTITIONS: usize = 4096;
+/// The most queues of one keyspace that can have workers at once. A node looks at each when a timer is put.
+pub const MAX_QUEUES: usize = 64;
+/// The most timers in one answer, and the most of one partition's queue that are lent at once.
+pub const MAX_TIMERS_LENT: usize = 1024;
 
 /// The settings of a feed. It has at least one group.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -69,6 +73,27 @@ pub struct Poll {
     pub receipt: Receipt,
     /// For how long the group's other consumers are kept from the partitions of the answer. With zero it wants none.
     pub lease_ms: u32,
+    /// With this it is a worker's, and has no group and no receipt.
+    pub take: Option<Take>,
+}
+
+/// A worker asks for a queue's due [timers](edgeward_store::timers).
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Take {
+    pub queue: String,
+    pub limit: u32,
+    /// That of the last answer that it got. A loan that it never got ends at once.
+    pub loan: u64,
+}
+
+/// The answer to a [`Take`].
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Taken {
+    /// Each with its partition's name, and how often this leader has lent it.
+    pub timers: Vec<(Bytes, Item, u32)>,
+    pub loan: u64,
+    /// Whether the node has workers for [`MAX_QUEUES`] others.
+    pub is_refused: bool,
 }
 
 /// Where a batch has brought its group. It holds at any leader and any time.
@@ -90,6 +115,7 @@ pub struct Batch {
     pub waiting_editions: Vec<u64>,
     /// If the poll wanted no partitions: the nodes that it vouches for, as the API's `covers`.
     pub covers: Vec<NodeId>,
+    pub taken: Taken,
 }
 
 impl Batch {

@@ -107,7 +107,7 @@ impl Cluster {
         }
     }
 
-    fn insist_on(
+    pub(crate) fn insist_on(
         &mut self,
         address: &Address,
         operation: impl Fn(&mut Self) -> Operation,

@@ -60,6 +60,8 @@ pub struct Plan {
     pub(crate) publishes_editions: bool,
     /// Whether its keyspaces get feeds, with consumers.
     pub has_feeds: bool,
+    /// Whether they then get timers too, with workers.
+    pub has_timers: bool,
     /// Whether the load has reads with a greatest age or a least version.
     pub has_recent_reads: bool,
     /// The partition whose name has a home, if any. It has a keyspace to itself.
@@ -151,6 +153,7 @@ impl Plan {
             has_thaws: false,
             publishes_editions: false,
             has_feeds: false,
+            has_timers: false,
             has_recent_reads: false,
             homed: None,
             directory_partitions: 2,
@@ -202,6 +205,7 @@ impl Plan {
             step_time: dice.pick(&[2, USUAL_STEP, 5 * MS]),
             waves: draw_waves(seed),
             has_feeds: Dice::new(seed.rotate_left(32) ^ 2).percent(20),
+            has_timers: Dice::new(seed.rotate_left(32) ^ 75).percent(50),
             ..Self::calm(shape, &[])
         };
         let plan = if dice.percent(Self::SHRUNK_PERCENT) { plan.shrink(dice) } else { plan };

@@ -94,6 +94,8 @@ rare! {
     FedSettings: "a group was told of a new expiry or pin",
     FedAfterRestore: "a group was told of a name in its next edition",
     FeedHadGap: "a group fell behind its budget, and was told so",
+    TimerCame: "a worker was lent a timer",
+    TimerCameAgain: "a timer was lent again after its lease",
     SurvivedTwoPerZone: "partitions committed with two nodes lost in every zone",
     SurvivedTwoZones: "partitions committed with two zones lost, and a node in each other",
 }

@@ -107,6 +107,7 @@ impl Cluster {
         }
         self.await_trades_and_expiry()?;
         self.read_back()?;
+        self.await_timers()?;
         self.await_feeds()?;
         self.await_forgetting()?;
         if self.dice.percent(5) {
@@ -141,6 +142,7 @@ impl Cluster {
         }
         self.consumers.are_all_awake = false;
         self.start_load();
+        self.plan_timers();
         self.wait(calm)?;
         // Later, other faults often leave no quorum that could replace a paused leader.
         if calm > 0 && self.dice.percent(75) {

@@ -10,6 +10,8 @@ pub const ALL_KEYSPACES: &str = "*";
 /// The keys in which SDKs keep transfers. Servers act on these records, so a forged one would move
 /// an item with a server's authority.
 const TRANSFER_PREFIX: &[u8] = b"~transfer/";
+/// Workers likewise act on timers.
+const TIMER_PREFIX: &[u8] = b"~wake/";
 /// These bound the work of checking one key.
 const MAX_RULES: usize = 32;
 const MAX_NAMES: usize = 256;
@@ -131,6 +133,7 @@ impl Scope {
         if any_with(Access::Write, &|_| true) {
             return Ok(Role::Trusted);
         }
+        check_no_timer(request)?;
         match request {
             Request::Get(get) => key(Access::Read, &get.key)?,
             // A range is refused rather than trimmed, since a trimmed answer would look complete.
@@ -149,6 +152,7 @@ impl Scope {
                         Kind::Add(add) => key(Access::Edit, &add.key)?,
                         Kind::Max(max) => key(Access::Edit, &max.key)?,
                         Kind::DeleteRange(range) => key(Access::Edit, &range.prefix)?,
+                        Kind::Enqueue(_) => unreachable!("it changes a timer"),
                         // What it returns is remembered, from a budget that all writers share.
                         Kind::Get(_) => {
                             let message = "a `get` in a transaction needs write access: read the key \
@@ -191,7 +195,23 @@ fn has_partition(rule: &Rule, partition: &[u8]) -> bool {
 
 /// Whatever its rules say, no player changes a transfer's records.
 pub fn check_no_transfer_record(request: &Request) -> Result<(), Error> {
-    let is_record = |key: &[u8]| key.starts_with(TRANSFER_PREFIX);
+    let message = "a player's token cannot change keys under ~transfer/, or delete a range that \
+                   reaches them: end the range before ~transfer/";
+    match changes_key_under(TRANSFER_PREFIX, request) {
+        true => Err(Error::new(Reason::Forbidden, message)),
+        false => Ok(()),
+    }
+}
+
+fn check_no_timer(request: &Request) -> Result<(), Error> {
+    match changes_key_under(TIMER_PREFIX, request) {
+        true => Err(needs(Access::Write, "timers, which are the keys under ~wake/")),
+        false => Ok(()),
+    }
+}
+
+fn changes_key_under(prefix: &[u8], request: &Request) -> bool {
+    let is_record = |key: &[u8]| key.starts_with(prefix);
     let changes_one = |kind: &Kind| match kind {
         Kind::Put(put) => is_record(&put.key),
         Kind::Delete(delete) => is_record(&delete.key),
@@ -199,16 +219,17 @@ pub fn check_no_transfer_record(request: &Request) -> Result<(), Error> {
         Kind::Max(max) => is_record(&max.key),
         Kind::DeleteRange(range) => {
             // If any key of the range is a record, the lowest that can be one is.
-            let lowest = TRANSFER_PREFIX.max(&range.prefix).max(&range.start);
+            let lowest = prefix.max(&range.prefix).max(&range.start);
             is_record(lowest)
                 && lowest.starts_with(&range.prefix)
                 && range.end.as_deref().is_none_or(|end| lowest < end)
         }
+        Kind::Enqueue(_) => prefix == TIMER_PREFIX,
         Kind::Get(_) => false,
     };
     let any =
         |actions: &[Action]| actions.iter().filter_map(|it| it.kind.as_ref()).any(changes_one);
-    let is_refused = match request {
+    match request {
         Request::Put(put) => is_record(&put.key),
         Request::Delete(delete) => is_record(&delete.key),
         Request::Transact(transact) => any(&transact.actions),
@@ -226,10 +247,7 @@ pub fn check_no_transfer_record(request: &Request) -> Result<(), Error> {
         | Request::Move(_)
         | Request::Pin(_) => false,
         Request::Trade(trade) => trade.parts.iter().any(|part| any(&part.actions)),
-    };
-    let message = "a player's token cannot change keys under ~transfer/, or delete a range that \
-                   reaches them: end the range before ~transfer/";
-    if is_refused { Err(Error::new(Reason::Forbidden, message)) } else { Ok(()) }
+    }
 }
 
 fn is_within(rule: &Rule, ceiling: &Rule) -> bool {

@@ -79,6 +79,9 @@ namespace Edgeward.Conformance
                 case "get":
                     Lookup lookup = await timed.LookUpAsync(order["key"].Text);
                     return Version(lookup.Version) + ",\"results\":[" + DescribeGet(lookup.Item) + "]";
+                case "work":
+                    Item timer = (await timed.ScanPageAsync(KeyRange.All.From("~wake/"), 1)).Items[0];
+                    return Describe(await timed.TransactAsync(new Transaction().Acknowledge(timer.Key).Add("paid", 1))) + ",\"next\":" + Quote(timer.Value.ToString());
                 case "nearby":
                     return await ReadNearbyAsync(timed, order);
                 case "write":
@@ -204,6 +207,7 @@ namespace Edgeward.Conformance
                 {
                     case "put": transaction.Put(key, step["number"].Text.PadLeft((int)step["width"].Integer, '0')); break;
                     case "add": transaction.Add(key, step["number"].Integer); break;
+                    case "enqueue": transaction.Enqueue(step["key"].Text, key, TimeSpan.FromMilliseconds(step["number"].Integer)); break;
                     case "delete": transaction.Delete(key); break;
                     default: transaction.Get(key); break;
                 }

@@ -88,6 +88,17 @@ namespace Edgeward
             return End(BeginAction(ActionMessage.KindCase.DeleteRange), ActionDeleteRangeMessage.Encode(_steps, range.Start, range.End, range.KeyPrefix, limit));
         }
 
+        /// <summary>Sets a timer in the partition. Workers get it once the delay has passed since the time in the request's ID.</summary>
+        public Transaction Enqueue(string queue, Bytes payload, TimeSpan delay)
+        {
+            long milliseconds = Durations.ToMilliseconds((TimeSpan?)delay, nameof(delay)).Value;
+            if (queue == null) throw new ArgumentNullException(nameof(queue));
+            return End(BeginAction(ActionMessage.KindCase.Enqueue), ActionEnqueueMessage.Encode(_steps, queue, payload, milliseconds));
+        }
+
+        /// <summary>Requires that the timer with this key is still there, and removes it. So the rest happens once.</summary>
+        public Transaction Acknowledge(Bytes key) => IfExists(key).Delete(key);
+
         internal int StepCount => _count;
 
         internal ProtoWriter WriteTo(ProtoWriter request) => request.Raw(_steps.Buffer, 0, _steps.Length);

@@ -498,7 +498,7 @@ func (x FeedRecord_Event) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use FeedRecord_Event.Descriptor instead.
 func (FeedRecord_Event) EnumDescriptor() ([]byte, []int) {
-	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{27, 0}
+	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{28, 0}
 }
 
 // Why it happened.
@@ -570,7 +570,7 @@ func (x MoveRecord_Cause) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use MoveRecord_Cause.Descriptor instead.
 func (MoveRecord_Cause) EnumDescriptor() ([]byte, []int) {
-	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{37, 0}
+	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{38, 0}
 }
 
 // What the request was waiting for. SDKs add the first two, and nodes report the others.
@@ -666,7 +666,7 @@ func (x Span_Stage) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Span_Stage.Descriptor instead.
 func (Span_Stage) EnumDescriptor() ([]byte, []int) {
-	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{43, 0}
+	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{44, 0}
 }
 
 // A key as it is stored.
@@ -1862,6 +1862,7 @@ type Action struct {
 	//	*Action_Get_
 	//	*Action_Max_
 	//	*Action_DeleteRange_
+	//	*Action_Enqueue_
 	Kind          isAction_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1958,6 +1959,15 @@ func (x *Action) GetDeleteRange() *Action_DeleteRange {
 	return nil
 }
 
+func (x *Action) GetEnqueue() *Action_Enqueue {
+	if x != nil {
+		if x, ok := x.Kind.(*Action_Enqueue_); ok {
+			return x.Enqueue
+		}
+	}
+	return nil
+}
+
 type isAction_Kind interface {
 	isAction_Kind()
 }
@@ -1986,6 +1996,10 @@ type Action_DeleteRange_ struct {
 	DeleteRange *Action_DeleteRange `protobuf:"bytes,6,opt,name=delete_range,json=deleteRange,proto3,oneof"`
 }
 
+type Action_Enqueue_ struct {
+	Enqueue *Action_Enqueue `protobuf:"bytes,7,opt,name=enqueue,proto3,oneof"`
+}
+
 func (*Action_Put_) isAction_Kind() {}
 
 func (*Action_Delete_) isAction_Kind() {}
@@ -1997,6 +2011,8 @@ func (*Action_Get_) isAction_Kind() {}
 func (*Action_Max_) isAction_Kind() {}
 
 func (*Action_DeleteRange_) isAction_Kind() {}
+
+func (*Action_Enqueue_) isAction_Kind() {}
 
 // Creates a partition whose name the cluster chooses. A retry, through any node, must repeat every
 // field, and then gets the same name and the same result.
@@ -2810,7 +2826,12 @@ type FeedRequest struct {
 	Receipt []byte `protobuf:"bytes,5,opt,name=receipt,proto3" json:"receipt,omitempty"`
 	// For how long the partitions of the answer wait for its receipt, before their changes go to another
 	// consumer: 10 s if absent, and an hour at most. With zero the answer comes at once, and has no records.
-	LeaseMs       *uint32 `protobuf:"varint,6,opt,name=lease_ms,json=leaseMs,proto3,oneof" json:"lease_ms,omitempty"`
+	LeaseMs *uint32 `protobuf:"varint,6,opt,name=lease_ms,json=leaseMs,proto3,oneof" json:"lease_ms,omitempty"`
+	// In place of a group: asks for this queue's due timers, as a worker. That needs write access to the whole keyspace.
+	// The receipt then says only that the batch has arrived, and each timer comes again after its lease.
+	Queue string `protobuf:"bytes,7,opt,name=queue,proto3" json:"queue,omitempty"`
+	// The most timers in the answer: 64 if zero, and 1,024 at most.
+	Limit         uint32 `protobuf:"varint,8,opt,name=limit,proto3" json:"limit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2887,6 +2908,99 @@ func (x *FeedRequest) GetLeaseMs() uint32 {
 	return 0
 }
 
+func (x *FeedRequest) GetQueue() string {
+	if x != nil {
+		return x.Queue
+	}
+	return ""
+}
+
+func (x *FeedRequest) GetLimit() uint32 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
+// A timer that is due. See `Action.Enqueue`.
+type Timer struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Partition []byte                 `protobuf:"bytes,1,opt,name=partition,proto3" json:"partition,omitempty"`
+	Key       []byte                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
+	Payload   []byte                 `protobuf:"bytes,3,opt,name=payload,proto3" json:"payload,omitempty"`
+	// In milliseconds since 1970.
+	DueMs uint64 `protobuf:"varint,4,opt,name=due_ms,json=dueMs,proto3" json:"due_ms,omitempty"`
+	// Counts from one, and again after a move or an election.
+	Attempt       uint32 `protobuf:"varint,5,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Timer) Reset() {
+	*x = Timer{}
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Timer) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Timer) ProtoMessage() {}
+
+func (x *Timer) ProtoReflect() protoreflect.Message {
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Timer.ProtoReflect.Descriptor instead.
+func (*Timer) Descriptor() ([]byte, []int) {
+	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{26}
+}
+
+func (x *Timer) GetPartition() []byte {
+	if x != nil {
+		return x.Partition
+	}
+	return nil
+}
+
+func (x *Timer) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *Timer) GetPayload() []byte {
+	if x != nil {
+		return x.Payload
+	}
+	return nil
+}
+
+func (x *Timer) GetDueMs() uint64 {
+	if x != nil {
+		return x.DueMs
+	}
+	return 0
+}
+
+func (x *Timer) GetAttempt() uint32 {
+	if x != nil {
+		return x.Attempt
+	}
+	return 0
+}
+
 // A batch of records. Each partition's are in order, and begin where the group has acknowledged, or earlier.
 type FeedResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -2905,14 +3019,16 @@ type FeedResponse struct {
 	WaitingEditions []uint64 `protobuf:"varint,7,rep,packed,name=waiting_editions,json=waitingEditions,proto3" json:"waiting_editions,omitempty"`
 	// With a lease of zero: itself, unless a partition of its own may be in no node's lag, and then also the nodes of its
 	// zone that are down. The largest lag is the group's if each answer names itself and its zone's silent nodes.
-	Covers        []uint32 `protobuf:"varint,8,rep,packed,name=covers,proto3" json:"covers,omitempty"`
+	Covers []uint32 `protobuf:"varint,8,rep,packed,name=covers,proto3" json:"covers,omitempty"`
+	// For a worker, in place of records.
+	Timers        []*Timer `protobuf:"bytes,9,rep,name=timers,proto3" json:"timers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FeedResponse) Reset() {
 	*x = FeedResponse{}
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[26]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2924,7 +3040,7 @@ func (x *FeedResponse) String() string {
 func (*FeedResponse) ProtoMessage() {}
 
 func (x *FeedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[26]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2937,7 +3053,7 @@ func (x *FeedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedResponse.ProtoReflect.Descriptor instead.
 func (*FeedResponse) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{26}
+	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *FeedResponse) GetRecords() []*FeedRecord {
@@ -2996,6 +3112,13 @@ func (x *FeedResponse) GetCovers() []uint32 {
 	return nil
 }
 
+func (x *FeedResponse) GetTimers() []*Timer {
+	if x != nil {
+		return x.Timers
+	}
+	return nil
+}
+
 // One thing that has happened to a partition.
 type FeedRecord struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -3042,7 +3165,7 @@ type FeedRecord struct {
 
 func (x *FeedRecord) Reset() {
 	*x = FeedRecord{}
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[27]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3054,7 +3177,7 @@ func (x *FeedRecord) String() string {
 func (*FeedRecord) ProtoMessage() {}
 
 func (x *FeedRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[27]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3067,7 +3190,7 @@ func (x *FeedRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedRecord.ProtoReflect.Descriptor instead.
 func (*FeedRecord) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{27}
+	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *FeedRecord) GetEvent() FeedRecord_Event {
@@ -3237,7 +3360,7 @@ type CreatePartitionsRequest struct {
 
 func (x *CreatePartitionsRequest) Reset() {
 	*x = CreatePartitionsRequest{}
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[28]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3249,7 +3372,7 @@ func (x *CreatePartitionsRequest) String() string {
 func (*CreatePartitionsRequest) ProtoMessage() {}
 
 func (x *CreatePartitionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[28]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3262,7 +3385,7 @@ func (x *CreatePartitionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreatePartitionsRequest.ProtoReflect.Descriptor instead.
 func (*CreatePartitionsRequest) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{28}
+	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *CreatePartitionsRequest) GetKeyspace() string {
@@ -3297,7 +3420,7 @@ type CreatePartitionsResponse struct {
 
 func (x *CreatePartitionsResponse) Reset() {
 	*x = CreatePartitionsResponse{}
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[29]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3309,7 +3432,7 @@ func (x *CreatePartitionsResponse) String() string {
 func (*CreatePartitionsResponse) ProtoMessage() {}
 
 func (x *CreatePartitionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[29]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3322,7 +3445,7 @@ func (x *CreatePartitionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreatePartitionsResponse.ProtoReflect.Descriptor instead.
 func (*CreatePartitionsResponse) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{29}
+	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *CreatePartitionsResponse) GetCreations() []*CreatePartitionsResponse_Creation {
@@ -3344,7 +3467,7 @@ type CreatePartitionRequest struct {
 
 func (x *CreatePartitionRequest) Reset() {
 	*x = CreatePartitionRequest{}
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[30]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3356,7 +3479,7 @@ func (x *CreatePartitionRequest) String() string {
 func (*CreatePartitionRequest) ProtoMessage() {}
 
 func (x *CreatePartitionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[30]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3369,7 +3492,7 @@ func (x *CreatePartitionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreatePartitionRequest.ProtoReflect.Descriptor instead.
 func (*CreatePartitionRequest) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{30}
+	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *CreatePartitionRequest) GetKeyspace() string {
@@ -3404,7 +3527,7 @@ type LocateRequest struct {
 
 func (x *LocateRequest) Reset() {
 	*x = LocateRequest{}
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[31]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3416,7 +3539,7 @@ func (x *LocateRequest) String() string {
 func (*LocateRequest) ProtoMessage() {}
 
 func (x *LocateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[31]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3429,7 +3552,7 @@ func (x *LocateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateRequest.ProtoReflect.Descriptor instead.
 func (*LocateRequest) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{31}
+	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *LocateRequest) GetKeyspace() string {
@@ -3461,7 +3584,7 @@ type MoveRequest struct {
 
 func (x *MoveRequest) Reset() {
 	*x = MoveRequest{}
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[32]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3473,7 +3596,7 @@ func (x *MoveRequest) String() string {
 func (*MoveRequest) ProtoMessage() {}
 
 func (x *MoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[32]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3486,7 +3609,7 @@ func (x *MoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveRequest.ProtoReflect.Descriptor instead.
 func (*MoveRequest) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{32}
+	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *MoveRequest) GetKeyspace() string {
@@ -3532,7 +3655,7 @@ type PinRequest struct {
 
 func (x *PinRequest) Reset() {
 	*x = PinRequest{}
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[33]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3544,7 +3667,7 @@ func (x *PinRequest) String() string {
 func (*PinRequest) ProtoMessage() {}
 
 func (x *PinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[33]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3557,7 +3680,7 @@ func (x *PinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinRequest.ProtoReflect.Descriptor instead.
 func (*PinRequest) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{33}
+	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *PinRequest) GetKeyspace() string {
@@ -3618,7 +3741,7 @@ type Location struct {
 
 func (x *Location) Reset() {
 	*x = Location{}
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[34]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3630,7 +3753,7 @@ func (x *Location) String() string {
 func (*Location) ProtoMessage() {}
 
 func (x *Location) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[34]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3643,7 +3766,7 @@ func (x *Location) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Location.ProtoReflect.Descriptor instead.
 func (*Location) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{34}
+	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Location) GetVersion() uint64 {
@@ -3743,7 +3866,7 @@ type Ballot struct {
 
 func (x *Ballot) Reset() {
 	*x = Ballot{}
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[35]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3755,7 +3878,7 @@ func (x *Ballot) String() string {
 func (*Ballot) ProtoMessage() {}
 
 func (x *Ballot) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[35]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3768,7 +3891,7 @@ func (x *Ballot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ballot.ProtoReflect.Descriptor instead.
 func (*Ballot) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{35}
+	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Ballot) GetGeneration() uint32 {
@@ -3811,7 +3934,7 @@ type Intent struct {
 
 func (x *Intent) Reset() {
 	*x = Intent{}
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[36]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3823,7 +3946,7 @@ func (x *Intent) String() string {
 func (*Intent) ProtoMessage() {}
 
 func (x *Intent) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[36]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3836,7 +3959,7 @@ func (x *Intent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Intent.ProtoReflect.Descriptor instead.
 func (*Intent) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{36}
+	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Intent) GetBallot() *Ballot {
@@ -3873,7 +3996,7 @@ type MoveRecord struct {
 
 func (x *MoveRecord) Reset() {
 	*x = MoveRecord{}
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[37]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3885,7 +4008,7 @@ func (x *MoveRecord) String() string {
 func (*MoveRecord) ProtoMessage() {}
 
 func (x *MoveRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[37]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3898,7 +4021,7 @@ func (x *MoveRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveRecord.ProtoReflect.Descriptor instead.
 func (*MoveRecord) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{37}
+	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *MoveRecord) GetUnixMs() uint64 {
@@ -3944,7 +4067,7 @@ type StreamHello struct {
 
 func (x *StreamHello) Reset() {
 	*x = StreamHello{}
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[38]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3956,7 +4079,7 @@ func (x *StreamHello) String() string {
 func (*StreamHello) ProtoMessage() {}
 
 func (x *StreamHello) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[38]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3969,7 +4092,7 @@ func (x *StreamHello) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamHello.ProtoReflect.Descriptor instead.
 func (*StreamHello) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{38}
+	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *StreamHello) GetToken() string {
@@ -4008,7 +4131,7 @@ type CallBatch struct {
 
 func (x *CallBatch) Reset() {
 	*x = CallBatch{}
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[39]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4020,7 +4143,7 @@ func (x *CallBatch) String() string {
 func (*CallBatch) ProtoMessage() {}
 
 func (x *CallBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[39]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4033,7 +4156,7 @@ func (x *CallBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CallBatch.ProtoReflect.Descriptor instead.
 func (*CallBatch) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{39}
+	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *CallBatch) GetCalls() []*Call {
@@ -4094,7 +4217,7 @@ type Call struct {
 
 func (x *Call) Reset() {
 	*x = Call{}
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[40]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4106,7 +4229,7 @@ func (x *Call) String() string {
 func (*Call) ProtoMessage() {}
 
 func (x *Call) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[40]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4119,7 +4242,7 @@ func (x *Call) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Call.ProtoReflect.Descriptor instead.
 func (*Call) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{40}
+	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Call) GetTag() uint64 {
@@ -4452,7 +4575,7 @@ type ReplyBatch struct {
 
 func (x *ReplyBatch) Reset() {
 	*x = ReplyBatch{}
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[41]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4464,7 +4587,7 @@ func (x *ReplyBatch) String() string {
 func (*ReplyBatch) ProtoMessage() {}
 
 func (x *ReplyBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[41]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4477,7 +4600,7 @@ func (x *ReplyBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplyBatch.ProtoReflect.Descriptor instead.
 func (*ReplyBatch) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{41}
+	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *ReplyBatch) GetReplies() []*Reply {
@@ -4610,7 +4733,7 @@ type Reply struct {
 
 func (x *Reply) Reset() {
 	*x = Reply{}
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[42]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4622,7 +4745,7 @@ func (x *Reply) String() string {
 func (*Reply) ProtoMessage() {}
 
 func (x *Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[42]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4635,7 +4758,7 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{42}
+	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Reply) GetTag() uint64 {
@@ -4838,7 +4961,7 @@ type Span struct {
 
 func (x *Span) Reset() {
 	*x = Span{}
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[43]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4850,7 +4973,7 @@ func (x *Span) String() string {
 func (*Span) ProtoMessage() {}
 
 func (x *Span) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[43]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4863,7 +4986,7 @@ func (x *Span) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Span.ProtoReflect.Descriptor instead.
 func (*Span) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{43}
+	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Span) GetStage() Span_Stage {
@@ -4901,7 +5024,7 @@ type TransferRecord struct {
 
 func (x *TransferRecord) Reset() {
 	*x = TransferRecord{}
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[44]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4913,7 +5036,7 @@ func (x *TransferRecord) String() string {
 func (*TransferRecord) ProtoMessage() {}
 
 func (x *TransferRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[44]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4926,7 +5049,7 @@ func (x *TransferRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferRecord.ProtoReflect.Descriptor instead.
 func (*TransferRecord) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{44}
+	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *TransferRecord) GetKeyspace() string {
@@ -4997,7 +5120,7 @@ type Error struct {
 
 func (x *Error) Reset() {
 	*x = Error{}
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[45]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5009,7 +5132,7 @@ func (x *Error) String() string {
 func (*Error) ProtoMessage() {}
 
 func (x *Error) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[45]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5022,7 +5145,7 @@ func (x *Error) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Error.ProtoReflect.Descriptor instead.
 func (*Error) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{45}
+	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Error) GetReason() Reason {
@@ -5079,7 +5202,7 @@ type Action_Put struct {
 
 func (x *Action_Put) Reset() {
 	*x = Action_Put{}
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[46]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5091,7 +5214,7 @@ func (x *Action_Put) String() string {
 func (*Action_Put) ProtoMessage() {}
 
 func (x *Action_Put) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[46]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5138,7 +5261,7 @@ type Action_Delete struct {
 
 func (x *Action_Delete) Reset() {
 	*x = Action_Delete{}
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[47]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5150,7 +5273,7 @@ func (x *Action_Delete) String() string {
 func (*Action_Delete) ProtoMessage() {}
 
 func (x *Action_Delete) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[47]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5184,7 +5307,7 @@ type Action_Add struct {
 
 func (x *Action_Add) Reset() {
 	*x = Action_Add{}
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[48]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5196,7 +5319,7 @@ func (x *Action_Add) String() string {
 func (*Action_Add) ProtoMessage() {}
 
 func (x *Action_Add) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[48]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5236,7 +5359,7 @@ type Action_Get struct {
 
 func (x *Action_Get) Reset() {
 	*x = Action_Get{}
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[49]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5248,7 +5371,7 @@ func (x *Action_Get) String() string {
 func (*Action_Get) ProtoMessage() {}
 
 func (x *Action_Get) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[49]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5283,7 +5406,7 @@ type Action_Max struct {
 
 func (x *Action_Max) Reset() {
 	*x = Action_Max{}
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[50]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5295,7 +5418,7 @@ func (x *Action_Max) String() string {
 func (*Action_Max) ProtoMessage() {}
 
 func (x *Action_Max) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[50]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5340,7 +5463,7 @@ type Action_DeleteRange struct {
 
 func (x *Action_DeleteRange) Reset() {
 	*x = Action_DeleteRange{}
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[51]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5352,7 +5475,7 @@ func (x *Action_DeleteRange) String() string {
 func (*Action_DeleteRange) ProtoMessage() {}
 
 func (x *Action_DeleteRange) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[51]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5396,6 +5519,72 @@ func (x *Action_DeleteRange) GetLimit() uint32 {
 	return 0
 }
 
+// Sets a timer in the partition: the key `~wake/QUEUE/TIME-NAME`, which holds the payload. Once it is due, workers
+// get it from `Feed` until it is deleted. To acknowledge it with its reward, delete it on condition that it exists.
+// Its result is a put's. It needs write access, and level 4.
+type Action_Enqueue struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Named like a keyspace.
+	Queue string `protobuf:"bytes,1,opt,name=queue,proto3" json:"queue,omitempty"`
+	// Up to 8 KiB.
+	Payload []byte `protobuf:"bytes,2,opt,name=payload,proto3" json:"payload,omitempty"`
+	// From the time in the request ID, and at most ten years.
+	DelayMs       uint64 `protobuf:"varint,3,opt,name=delay_ms,json=delayMs,proto3" json:"delay_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Action_Enqueue) Reset() {
+	*x = Action_Enqueue{}
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[53]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Action_Enqueue) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Action_Enqueue) ProtoMessage() {}
+
+func (x *Action_Enqueue) ProtoReflect() protoreflect.Message {
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[53]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Action_Enqueue.ProtoReflect.Descriptor instead.
+func (*Action_Enqueue) Descriptor() ([]byte, []int) {
+	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{14, 6}
+}
+
+func (x *Action_Enqueue) GetQueue() string {
+	if x != nil {
+		return x.Queue
+	}
+	return ""
+}
+
+func (x *Action_Enqueue) GetPayload() []byte {
+	if x != nil {
+		return x.Payload
+	}
+	return nil
+}
+
+func (x *Action_Enqueue) GetDelayMs() uint64 {
+	if x != nil {
+		return x.DelayMs
+	}
+	return 0
+}
+
 // What a get found.
 type ActionResult_Got struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -5407,7 +5596,7 @@ type ActionResult_Got struct {
 
 func (x *ActionResult_Got) Reset() {
 	*x = ActionResult_Got{}
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[52]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5419,7 +5608,7 @@ func (x *ActionResult_Got) String() string {
 func (*ActionResult_Got) ProtoMessage() {}
 
 func (x *ActionResult_Got) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[52]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5455,7 +5644,7 @@ type ActionResult_Max struct {
 
 func (x *ActionResult_Max) Reset() {
 	*x = ActionResult_Max{}
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[53]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5467,7 +5656,7 @@ func (x *ActionResult_Max) String() string {
 func (*ActionResult_Max) ProtoMessage() {}
 
 func (x *ActionResult_Max) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[53]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5509,7 +5698,7 @@ type ActionResult_DeletedRange struct {
 
 func (x *ActionResult_DeletedRange) Reset() {
 	*x = ActionResult_DeletedRange{}
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[54]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5521,7 +5710,7 @@ func (x *ActionResult_DeletedRange) String() string {
 func (*ActionResult_DeletedRange) ProtoMessage() {}
 
 func (x *ActionResult_DeletedRange) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[54]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5562,7 +5751,7 @@ type FeedRecord_Provisional struct {
 
 func (x *FeedRecord_Provisional) Reset() {
 	*x = FeedRecord_Provisional{}
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[55]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5574,7 +5763,7 @@ func (x *FeedRecord_Provisional) String() string {
 func (*FeedRecord_Provisional) ProtoMessage() {}
 
 func (x *FeedRecord_Provisional) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[55]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5587,7 +5776,7 @@ func (x *FeedRecord_Provisional) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedRecord_Provisional.ProtoReflect.Descriptor instead.
 func (*FeedRecord_Provisional) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{27, 0}
+	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{28, 0}
 }
 
 func (x *FeedRecord_Provisional) GetKey() []byte {
@@ -5615,7 +5804,7 @@ type FeedRecord_Partner struct {
 
 func (x *FeedRecord_Partner) Reset() {
 	*x = FeedRecord_Partner{}
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[56]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5627,7 +5816,7 @@ func (x *FeedRecord_Partner) String() string {
 func (*FeedRecord_Partner) ProtoMessage() {}
 
 func (x *FeedRecord_Partner) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[56]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5640,7 +5829,7 @@ func (x *FeedRecord_Partner) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedRecord_Partner.ProtoReflect.Descriptor instead.
 func (*FeedRecord_Partner) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{27, 1}
+	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{28, 1}
 }
 
 func (x *FeedRecord_Partner) GetKeyspace() string {
@@ -5670,7 +5859,7 @@ type CreatePartitionsResponse_Creation struct {
 
 func (x *CreatePartitionsResponse_Creation) Reset() {
 	*x = CreatePartitionsResponse_Creation{}
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[57]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5682,7 +5871,7 @@ func (x *CreatePartitionsResponse_Creation) String() string {
 func (*CreatePartitionsResponse_Creation) ProtoMessage() {}
 
 func (x *CreatePartitionsResponse_Creation) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[57]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5695,7 +5884,7 @@ func (x *CreatePartitionsResponse_Creation) ProtoReflect() protoreflect.Message 
 
 // Deprecated: Use CreatePartitionsResponse_Creation.ProtoReflect.Descriptor instead.
 func (*CreatePartitionsResponse_Creation) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{29, 0}
+	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{30, 0}
 }
 
 func (x *CreatePartitionsResponse_Creation) GetPartition() []byte {
@@ -5729,7 +5918,7 @@ type Intent_Group struct {
 
 func (x *Intent_Group) Reset() {
 	*x = Intent_Group{}
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[58]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5741,7 +5930,7 @@ func (x *Intent_Group) String() string {
 func (*Intent_Group) ProtoMessage() {}
 
 func (x *Intent_Group) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[58]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5754,7 +5943,7 @@ func (x *Intent_Group) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Intent_Group.ProtoReflect.Descriptor instead.
 func (*Intent_Group) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{36, 0}
+	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{37, 0}
 }
 
 func (x *Intent_Group) GetNodes() []uint32 {
@@ -5885,14 +6074,15 @@ const file_edgeward_v1_edgeward_proto_rawDesc = "" +
 	"\aversion\x18\x04 \x01(\x04H\x00R\aversion\x12\x16\n" +
 	"\x05value\x18\x05 \x01(\fH\x00R\x05value\x12\x1a\n" +
 	"\ainteger\x18\x06 \x01(\x12H\x00R\aintegerB\x06\n" +
-	"\x04test\"\x9b\x05\n" +
+	"\x04test\"\xaa\x06\n" +
 	"\x06Action\x12+\n" +
 	"\x03put\x18\x01 \x01(\v2\x17.edgeward.v1.Action.PutH\x00R\x03put\x124\n" +
 	"\x06delete\x18\x02 \x01(\v2\x1a.edgeward.v1.Action.DeleteH\x00R\x06delete\x12+\n" +
 	"\x03add\x18\x03 \x01(\v2\x17.edgeward.v1.Action.AddH\x00R\x03add\x12+\n" +
 	"\x03get\x18\x04 \x01(\v2\x17.edgeward.v1.Action.GetH\x00R\x03get\x12+\n" +
 	"\x03max\x18\x05 \x01(\v2\x17.edgeward.v1.Action.MaxH\x00R\x03max\x12D\n" +
-	"\fdelete_range\x18\x06 \x01(\v2\x1f.edgeward.v1.Action.DeleteRangeH\x00R\vdeleteRange\x1aT\n" +
+	"\fdelete_range\x18\x06 \x01(\v2\x1f.edgeward.v1.Action.DeleteRangeH\x00R\vdeleteRange\x127\n" +
+	"\aenqueue\x18\a \x01(\v2\x1b.edgeward.v1.Action.EnqueueH\x00R\aenqueue\x1aT\n" +
 	"\x03Put\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x1a\n" +
@@ -5913,7 +6103,11 @@ const file_edgeward_v1_edgeward_proto_rawDesc = "" +
 	"\x03end\x18\x02 \x01(\fH\x00R\x03end\x88\x01\x01\x12\x16\n" +
 	"\x06prefix\x18\x03 \x01(\fR\x06prefix\x12\x14\n" +
 	"\x05limit\x18\x04 \x01(\rR\x05limitB\x06\n" +
-	"\x04_endB\x06\n" +
+	"\x04_end\x1aT\n" +
+	"\aEnqueue\x12\x14\n" +
+	"\x05queue\x18\x01 \x01(\tR\x05queue\x12\x18\n" +
+	"\apayload\x18\x02 \x01(\fR\apayload\x12\x19\n" +
+	"\bdelay_ms\x18\x03 \x01(\x04R\adelayMsB\x06\n" +
 	"\x04kind\"\xce\x01\n" +
 	"\x15IssuePartitionRequest\x12\x1a\n" +
 	"\bkeyspace\x18\x01 \x01(\tR\bkeyspace\x12\x16\n" +
@@ -5994,15 +6188,23 @@ const file_edgeward_v1_edgeward_proto_rawDesc = "" +
 	"\x0e_expires_at_msB\f\n" +
 	"\n" +
 	"_old_valueB\x14\n" +
-	"\x12_old_value_omitted\"\xb6\x01\n" +
+	"\x12_old_value_omitted\"\xe2\x01\n" +
 	"\vFeedRequest\x12\x1a\n" +
 	"\bkeyspace\x18\x01 \x01(\tR\bkeyspace\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\tR\x05group\x12\x1a\n" +
 	"\bconsumer\x18\x03 \x01(\x04R\bconsumer\x12\x12\n" +
 	"\x04node\x18\x04 \x01(\rR\x04node\x12\x18\n" +
 	"\areceipt\x18\x05 \x01(\fR\areceipt\x12\x1e\n" +
-	"\blease_ms\x18\x06 \x01(\rH\x00R\aleaseMs\x88\x01\x01B\v\n" +
-	"\t_lease_ms\"\xc7\x02\n" +
+	"\blease_ms\x18\x06 \x01(\rH\x00R\aleaseMs\x88\x01\x01\x12\x14\n" +
+	"\x05queue\x18\a \x01(\tR\x05queue\x12\x14\n" +
+	"\x05limit\x18\b \x01(\rR\x05limitB\v\n" +
+	"\t_lease_ms\"\x82\x01\n" +
+	"\x05Timer\x12\x1c\n" +
+	"\tpartition\x18\x01 \x01(\fR\tpartition\x12\x10\n" +
+	"\x03key\x18\x02 \x01(\fR\x03key\x12\x18\n" +
+	"\apayload\x18\x03 \x01(\fR\apayload\x12\x15\n" +
+	"\x06due_ms\x18\x04 \x01(\x04R\x05dueMs\x12\x18\n" +
+	"\aattempt\x18\x05 \x01(\rR\aattempt\"\xf3\x02\n" +
 	"\fFeedResponse\x121\n" +
 	"\arecords\x18\x01 \x03(\v2\x17.edgeward.v1.FeedRecordR\arecords\x12\x1b\n" +
 	"\x06leader\x18\x02 \x01(\rH\x00R\x06leader\x88\x01\x01\x12\x18\n" +
@@ -6012,7 +6214,8 @@ const file_edgeward_v1_edgeward_proto_rawDesc = "" +
 	"kept_bytes\x18\x05 \x01(\x04R\tkeptBytes\x12\x15\n" +
 	"\x06lag_ms\x18\x06 \x01(\x04R\x05lagMs\x12)\n" +
 	"\x10waiting_editions\x18\a \x03(\x04R\x0fwaitingEditions\x12\x16\n" +
-	"\x06covers\x18\b \x03(\rR\x06coversB\t\n" +
+	"\x06covers\x18\b \x03(\rR\x06covers\x12*\n" +
+	"\x06timers\x18\t \x03(\v2\x12.edgeward.v1.TimerR\x06timersB\t\n" +
 	"\a_leaderB\x15\n" +
 	"\x13_waiting_partitions\"\xca\b\n" +
 	"\n" +
@@ -6335,7 +6538,7 @@ func file_edgeward_v1_edgeward_proto_rawDescGZIP() []byte {
 }
 
 var file_edgeward_v1_edgeward_proto_enumTypes = make([]protoimpl.EnumInfo, 7)
-var file_edgeward_v1_edgeward_proto_msgTypes = make([]protoimpl.MessageInfo, 59)
+var file_edgeward_v1_edgeward_proto_msgTypes = make([]protoimpl.MessageInfo, 61)
 var file_edgeward_v1_edgeward_proto_goTypes = []any{
 	(Compare)(0),                              // 0: edgeward.v1.Compare
 	(Fate)(0),                                 // 1: edgeward.v1.Fate
@@ -6370,155 +6573,159 @@ var file_edgeward_v1_edgeward_proto_goTypes = []any{
 	(*Change)(nil),                            // 30: edgeward.v1.Change
 	(*Edit)(nil),                              // 31: edgeward.v1.Edit
 	(*FeedRequest)(nil),                       // 32: edgeward.v1.FeedRequest
-	(*FeedResponse)(nil),                      // 33: edgeward.v1.FeedResponse
-	(*FeedRecord)(nil),                        // 34: edgeward.v1.FeedRecord
-	(*CreatePartitionsRequest)(nil),           // 35: edgeward.v1.CreatePartitionsRequest
-	(*CreatePartitionsResponse)(nil),          // 36: edgeward.v1.CreatePartitionsResponse
-	(*CreatePartitionRequest)(nil),            // 37: edgeward.v1.CreatePartitionRequest
-	(*LocateRequest)(nil),                     // 38: edgeward.v1.LocateRequest
-	(*MoveRequest)(nil),                       // 39: edgeward.v1.MoveRequest
-	(*PinRequest)(nil),                        // 40: edgeward.v1.PinRequest
-	(*Location)(nil),                          // 41: edgeward.v1.Location
-	(*Ballot)(nil),                            // 42: edgeward.v1.Ballot
-	(*Intent)(nil),                            // 43: edgeward.v1.Intent
-	(*MoveRecord)(nil),                        // 44: edgeward.v1.MoveRecord
-	(*StreamHello)(nil),                       // 45: edgeward.v1.StreamHello
-	(*CallBatch)(nil),                         // 46: edgeward.v1.CallBatch
-	(*Call)(nil),                              // 47: edgeward.v1.Call
-	(*ReplyBatch)(nil),                        // 48: edgeward.v1.ReplyBatch
-	(*Reply)(nil),                             // 49: edgeward.v1.Reply
-	(*Span)(nil),                              // 50: edgeward.v1.Span
-	(*TransferRecord)(nil),                    // 51: edgeward.v1.TransferRecord
-	(*Error)(nil),                             // 52: edgeward.v1.Error
-	(*Action_Put)(nil),                        // 53: edgeward.v1.Action.Put
-	(*Action_Delete)(nil),                     // 54: edgeward.v1.Action.Delete
-	(*Action_Add)(nil),                        // 55: edgeward.v1.Action.Add
-	(*Action_Get)(nil),                        // 56: edgeward.v1.Action.Get
-	(*Action_Max)(nil),                        // 57: edgeward.v1.Action.Max
-	(*Action_DeleteRange)(nil),                // 58: edgeward.v1.Action.DeleteRange
-	(*ActionResult_Got)(nil),                  // 59: edgeward.v1.ActionResult.Got
-	(*ActionResult_Max)(nil),                  // 60: edgeward.v1.ActionResult.Max
-	(*ActionResult_DeletedRange)(nil),         // 61: edgeward.v1.ActionResult.DeletedRange
-	(*FeedRecord_Provisional)(nil),            // 62: edgeward.v1.FeedRecord.Provisional
-	(*FeedRecord_Partner)(nil),                // 63: edgeward.v1.FeedRecord.Partner
-	(*CreatePartitionsResponse_Creation)(nil), // 64: edgeward.v1.CreatePartitionsResponse.Creation
-	(*Intent_Group)(nil),                      // 65: edgeward.v1.Intent.Group
+	(*Timer)(nil),                             // 33: edgeward.v1.Timer
+	(*FeedResponse)(nil),                      // 34: edgeward.v1.FeedResponse
+	(*FeedRecord)(nil),                        // 35: edgeward.v1.FeedRecord
+	(*CreatePartitionsRequest)(nil),           // 36: edgeward.v1.CreatePartitionsRequest
+	(*CreatePartitionsResponse)(nil),          // 37: edgeward.v1.CreatePartitionsResponse
+	(*CreatePartitionRequest)(nil),            // 38: edgeward.v1.CreatePartitionRequest
+	(*LocateRequest)(nil),                     // 39: edgeward.v1.LocateRequest
+	(*MoveRequest)(nil),                       // 40: edgeward.v1.MoveRequest
+	(*PinRequest)(nil),                        // 41: edgeward.v1.PinRequest
+	(*Location)(nil),                          // 42: edgeward.v1.Location
+	(*Ballot)(nil),                            // 43: edgeward.v1.Ballot
+	(*Intent)(nil),                            // 44: edgeward.v1.Intent
+	(*MoveRecord)(nil),                        // 45: edgeward.v1.MoveRecord
+	(*StreamHello)(nil),                       // 46: edgeward.v1.StreamHello
+	(*CallBatch)(nil),                         // 47: edgeward.v1.CallBatch
+	(*Call)(nil),                              // 48: edgeward.v1.Call
+	(*ReplyBatch)(nil),                        // 49: edgeward.v1.ReplyBatch
+	(*Reply)(nil),                             // 50: edgeward.v1.Reply
+	(*Span)(nil),                              // 51: edgeward.v1.Span
+	(*TransferRecord)(nil),                    // 52: edgeward.v1.TransferRecord
+	(*Error)(nil),                             // 53: edgeward.v1.Error
+	(*Action_Put)(nil),                        // 54: edgeward.v1.Action.Put
+	(*Action_Delete)(nil),                     // 55: edgeward.v1.Action.Delete
+	(*Action_Add)(nil),                        // 56: edgeward.v1.Action.Add
+	(*Action_Get)(nil),                        // 57: edgeward.v1.Action.Get
+	(*Action_Max)(nil),                        // 58: edgeward.v1.Action.Max
+	(*Action_DeleteRange)(nil),                // 59: edgeward.v1.Action.DeleteRange
+	(*Action_Enqueue)(nil),                    // 60: edgeward.v1.Action.Enqueue
+	(*ActionResult_Got)(nil),                  // 61: edgeward.v1.ActionResult.Got
+	(*ActionResult_Max)(nil),                  // 62: edgeward.v1.ActionResult.Max
+	(*ActionResult_DeletedRange)(nil),         // 63: edgeward.v1.ActionResult.DeletedRange
+	(*FeedRecord_Provisional)(nil),            // 64: edgeward.v1.FeedRecord.Provisional
+	(*FeedRecord_Partner)(nil),                // 65: edgeward.v1.FeedRecord.Partner
+	(*CreatePartitionsResponse_Creation)(nil), // 66: edgeward.v1.CreatePartitionsResponse.Creation
+	(*Intent_Group)(nil),                      // 67: edgeward.v1.Intent.Group
 }
 var file_edgeward_v1_edgeward_proto_depIdxs = []int32{
 	7,  // 0: edgeward.v1.GetResponse.item:type_name -> edgeward.v1.Item
 	7,  // 1: edgeward.v1.ScanResponse.items:type_name -> edgeward.v1.Item
 	26, // 2: edgeward.v1.OutcomeResponse.written:type_name -> edgeward.v1.WriteResponse
-	52, // 3: edgeward.v1.OutcomeResponse.rejected:type_name -> edgeward.v1.Error
+	53, // 3: edgeward.v1.OutcomeResponse.rejected:type_name -> edgeward.v1.Error
 	20, // 4: edgeward.v1.TransactRequest.conditions:type_name -> edgeward.v1.Condition
 	21, // 5: edgeward.v1.TransactRequest.actions:type_name -> edgeward.v1.Action
 	18, // 6: edgeward.v1.TradeRequest.parts:type_name -> edgeward.v1.TransactRequest
 	0,  // 7: edgeward.v1.Condition.compare:type_name -> edgeward.v1.Compare
-	53, // 8: edgeward.v1.Action.put:type_name -> edgeward.v1.Action.Put
-	54, // 9: edgeward.v1.Action.delete:type_name -> edgeward.v1.Action.Delete
-	55, // 10: edgeward.v1.Action.add:type_name -> edgeward.v1.Action.Add
-	56, // 11: edgeward.v1.Action.get:type_name -> edgeward.v1.Action.Get
-	57, // 12: edgeward.v1.Action.max:type_name -> edgeward.v1.Action.Max
-	58, // 13: edgeward.v1.Action.delete_range:type_name -> edgeward.v1.Action.DeleteRange
-	21, // 14: edgeward.v1.IssuePartitionRequest.actions:type_name -> edgeward.v1.Action
-	26, // 15: edgeward.v1.IssuePartitionResponse.write:type_name -> edgeward.v1.WriteResponse
-	27, // 16: edgeward.v1.WriteResponse.results:type_name -> edgeward.v1.ActionResult
-	59, // 17: edgeward.v1.ActionResult.got:type_name -> edgeward.v1.ActionResult.Got
-	60, // 18: edgeward.v1.ActionResult.max:type_name -> edgeward.v1.ActionResult.Max
-	61, // 19: edgeward.v1.ActionResult.deleted_range:type_name -> edgeward.v1.ActionResult.DeletedRange
-	30, // 20: edgeward.v1.WatchResponse.changes:type_name -> edgeward.v1.Change
-	31, // 21: edgeward.v1.Change.edits:type_name -> edgeward.v1.Edit
-	3,  // 22: edgeward.v1.Edit.kind:type_name -> edgeward.v1.Edit.Kind
-	34, // 23: edgeward.v1.FeedResponse.records:type_name -> edgeward.v1.FeedRecord
-	4,  // 24: edgeward.v1.FeedRecord.event:type_name -> edgeward.v1.FeedRecord.Event
-	63, // 25: edgeward.v1.FeedRecord.partners:type_name -> edgeward.v1.FeedRecord.Partner
-	31, // 26: edgeward.v1.FeedRecord.edits:type_name -> edgeward.v1.Edit
-	7,  // 27: edgeward.v1.FeedRecord.items:type_name -> edgeward.v1.Item
-	62, // 28: edgeward.v1.FeedRecord.provisional_keys:type_name -> edgeward.v1.FeedRecord.Provisional
-	64, // 29: edgeward.v1.CreatePartitionsResponse.creations:type_name -> edgeward.v1.CreatePartitionsResponse.Creation
-	42, // 30: edgeward.v1.Location.ballot:type_name -> edgeward.v1.Ballot
-	43, // 31: edgeward.v1.Location.live_intents:type_name -> edgeward.v1.Intent
-	44, // 32: edgeward.v1.Location.moves:type_name -> edgeward.v1.MoveRecord
-	42, // 33: edgeward.v1.Intent.ballot:type_name -> edgeward.v1.Ballot
-	65, // 34: edgeward.v1.Intent.data_groups:type_name -> edgeward.v1.Intent.Group
-	65, // 35: edgeward.v1.Intent.witness_groups:type_name -> edgeward.v1.Intent.Group
-	5,  // 36: edgeward.v1.MoveRecord.cause:type_name -> edgeward.v1.MoveRecord.Cause
-	47, // 37: edgeward.v1.CallBatch.calls:type_name -> edgeward.v1.Call
-	8,  // 38: edgeward.v1.Call.get:type_name -> edgeward.v1.GetRequest
-	16, // 39: edgeward.v1.Call.put:type_name -> edgeward.v1.PutRequest
-	17, // 40: edgeward.v1.Call.delete:type_name -> edgeward.v1.DeleteRequest
-	10, // 41: edgeward.v1.Call.scan:type_name -> edgeward.v1.ScanRequest
-	18, // 42: edgeward.v1.Call.transact:type_name -> edgeward.v1.TransactRequest
-	14, // 43: edgeward.v1.Call.outcome:type_name -> edgeward.v1.OutcomeRequest
-	28, // 44: edgeward.v1.Call.watch:type_name -> edgeward.v1.WatchRequest
-	37, // 45: edgeward.v1.Call.create_partition:type_name -> edgeward.v1.CreatePartitionRequest
-	24, // 46: edgeward.v1.Call.delete_partition:type_name -> edgeward.v1.DeletePartitionRequest
-	25, // 47: edgeward.v1.Call.expire_partition:type_name -> edgeward.v1.ExpirePartitionRequest
-	38, // 48: edgeward.v1.Call.locate:type_name -> edgeward.v1.LocateRequest
-	39, // 49: edgeward.v1.Call.move:type_name -> edgeward.v1.MoveRequest
-	40, // 50: edgeward.v1.Call.pin:type_name -> edgeward.v1.PinRequest
-	12, // 51: edgeward.v1.Call.count:type_name -> edgeward.v1.CountRequest
-	22, // 52: edgeward.v1.Call.issue_partition:type_name -> edgeward.v1.IssuePartitionRequest
-	19, // 53: edgeward.v1.Call.trade:type_name -> edgeward.v1.TradeRequest
-	32, // 54: edgeward.v1.Call.feed:type_name -> edgeward.v1.FeedRequest
-	49, // 55: edgeward.v1.ReplyBatch.replies:type_name -> edgeward.v1.Reply
-	52, // 56: edgeward.v1.ReplyBatch.error:type_name -> edgeward.v1.Error
-	52, // 57: edgeward.v1.Reply.error:type_name -> edgeward.v1.Error
-	9,  // 58: edgeward.v1.Reply.get:type_name -> edgeward.v1.GetResponse
-	26, // 59: edgeward.v1.Reply.write:type_name -> edgeward.v1.WriteResponse
-	11, // 60: edgeward.v1.Reply.scan:type_name -> edgeward.v1.ScanResponse
-	15, // 61: edgeward.v1.Reply.outcome:type_name -> edgeward.v1.OutcomeResponse
-	29, // 62: edgeward.v1.Reply.watch:type_name -> edgeward.v1.WatchResponse
-	41, // 63: edgeward.v1.Reply.location:type_name -> edgeward.v1.Location
-	13, // 64: edgeward.v1.Reply.count:type_name -> edgeward.v1.CountResponse
-	23, // 65: edgeward.v1.Reply.issued:type_name -> edgeward.v1.IssuePartitionResponse
-	33, // 66: edgeward.v1.Reply.feed:type_name -> edgeward.v1.FeedResponse
-	50, // 67: edgeward.v1.Reply.trace:type_name -> edgeward.v1.Span
-	6,  // 68: edgeward.v1.Span.stage:type_name -> edgeward.v1.Span.Stage
-	2,  // 69: edgeward.v1.Error.reason:type_name -> edgeward.v1.Reason
-	1,  // 70: edgeward.v1.Error.fate:type_name -> edgeward.v1.Fate
-	7,  // 71: edgeward.v1.ActionResult.Got.item:type_name -> edgeward.v1.Item
-	52, // 72: edgeward.v1.CreatePartitionsResponse.Creation.error:type_name -> edgeward.v1.Error
-	8,  // 73: edgeward.v1.Data.Get:input_type -> edgeward.v1.GetRequest
-	10, // 74: edgeward.v1.Data.Scan:input_type -> edgeward.v1.ScanRequest
-	12, // 75: edgeward.v1.Data.Count:input_type -> edgeward.v1.CountRequest
-	14, // 76: edgeward.v1.Data.Outcome:input_type -> edgeward.v1.OutcomeRequest
-	38, // 77: edgeward.v1.Data.Locate:input_type -> edgeward.v1.LocateRequest
-	28, // 78: edgeward.v1.Data.Watch:input_type -> edgeward.v1.WatchRequest
-	32, // 79: edgeward.v1.Data.Feed:input_type -> edgeward.v1.FeedRequest
-	16, // 80: edgeward.v1.Data.Put:input_type -> edgeward.v1.PutRequest
-	17, // 81: edgeward.v1.Data.Delete:input_type -> edgeward.v1.DeleteRequest
-	18, // 82: edgeward.v1.Data.Transact:input_type -> edgeward.v1.TransactRequest
-	19, // 83: edgeward.v1.Data.Trade:input_type -> edgeward.v1.TradeRequest
-	22, // 84: edgeward.v1.Data.IssuePartition:input_type -> edgeward.v1.IssuePartitionRequest
-	24, // 85: edgeward.v1.Data.DeletePartition:input_type -> edgeward.v1.DeletePartitionRequest
-	25, // 86: edgeward.v1.Data.ExpirePartition:input_type -> edgeward.v1.ExpirePartitionRequest
-	35, // 87: edgeward.v1.Data.CreatePartitions:input_type -> edgeward.v1.CreatePartitionsRequest
-	39, // 88: edgeward.v1.Data.Move:input_type -> edgeward.v1.MoveRequest
-	40, // 89: edgeward.v1.Data.Pin:input_type -> edgeward.v1.PinRequest
-	46, // 90: edgeward.v1.Data.Stream:input_type -> edgeward.v1.CallBatch
-	9,  // 91: edgeward.v1.Data.Get:output_type -> edgeward.v1.GetResponse
-	11, // 92: edgeward.v1.Data.Scan:output_type -> edgeward.v1.ScanResponse
-	13, // 93: edgeward.v1.Data.Count:output_type -> edgeward.v1.CountResponse
-	15, // 94: edgeward.v1.Data.Outcome:output_type -> edgeward.v1.OutcomeResponse
-	41, // 95: edgeward.v1.Data.Locate:output_type -> edgeward.v1.Location
-	29, // 96: edgeward.v1.Data.Watch:output_type -> edgeward.v1.WatchResponse
-	33, // 97: edgeward.v1.Data.Feed:output_type -> edgeward.v1.FeedResponse
-	26, // 98: edgeward.v1.Data.Put:output_type -> edgeward.v1.WriteResponse
-	26, // 99: edgeward.v1.Data.Delete:output_type -> edgeward.v1.WriteResponse
-	26, // 100: edgeward.v1.Data.Transact:output_type -> edgeward.v1.WriteResponse
-	26, // 101: edgeward.v1.Data.Trade:output_type -> edgeward.v1.WriteResponse
-	23, // 102: edgeward.v1.Data.IssuePartition:output_type -> edgeward.v1.IssuePartitionResponse
-	26, // 103: edgeward.v1.Data.DeletePartition:output_type -> edgeward.v1.WriteResponse
-	26, // 104: edgeward.v1.Data.ExpirePartition:output_type -> edgeward.v1.WriteResponse
-	36, // 105: edgeward.v1.Data.CreatePartitions:output_type -> edgeward.v1.CreatePartitionsResponse
-	41, // 106: edgeward.v1.Data.Move:output_type -> edgeward.v1.Location
-	41, // 107: edgeward.v1.Data.Pin:output_type -> edgeward.v1.Location
-	48, // 108: edgeward.v1.Data.Stream:output_type -> edgeward.v1.ReplyBatch
-	91, // [91:109] is the sub-list for method output_type
-	73, // [73:91] is the sub-list for method input_type
-	73, // [73:73] is the sub-list for extension type_name
-	73, // [73:73] is the sub-list for extension extendee
-	0,  // [0:73] is the sub-list for field type_name
+	54, // 8: edgeward.v1.Action.put:type_name -> edgeward.v1.Action.Put
+	55, // 9: edgeward.v1.Action.delete:type_name -> edgeward.v1.Action.Delete
+	56, // 10: edgeward.v1.Action.add:type_name -> edgeward.v1.Action.Add
+	57, // 11: edgeward.v1.Action.get:type_name -> edgeward.v1.Action.Get
+	58, // 12: edgeward.v1.Action.max:type_name -> edgeward.v1.Action.Max
+	59, // 13: edgeward.v1.Action.delete_range:type_name -> edgeward.v1.Action.DeleteRange
+	60, // 14: edgeward.v1.Action.enqueue:type_name -> edgeward.v1.Action.Enqueue
+	21, // 15: edgeward.v1.IssuePartitionRequest.actions:type_name -> edgeward.v1.Action
+	26, // 16: edgeward.v1.IssuePartitionResponse.write:type_name -> edgeward.v1.WriteResponse
+	27, // 17: edgeward.v1.WriteResponse.results:type_name -> edgeward.v1.ActionResult
+	61, // 18: edgeward.v1.ActionResult.got:type_name -> edgeward.v1.ActionResult.Got
+	62, // 19: edgeward.v1.ActionResult.max:type_name -> edgeward.v1.ActionResult.Max
+	63, // 20: edgeward.v1.ActionResult.deleted_range:type_name -> edgeward.v1.ActionResult.DeletedRange
+	30, // 21: edgeward.v1.WatchResponse.changes:type_name -> edgeward.v1.Change
+	31, // 22: edgeward.v1.Change.edits:type_name -> edgeward.v1.Edit
+	3,  // 23: edgeward.v1.Edit.kind:type_name -> edgeward.v1.Edit.Kind
+	35, // 24: edgeward.v1.FeedResponse.records:type_name -> edgeward.v1.FeedRecord
+	33, // 25: edgeward.v1.FeedResponse.timers:type_name -> edgeward.v1.Timer
+	4,  // 26: edgeward.v1.FeedRecord.event:type_name -> edgeward.v1.FeedRecord.Event
+	65, // 27: edgeward.v1.FeedRecord.partners:type_name -> edgeward.v1.FeedRecord.Partner
+	31, // 28: edgeward.v1.FeedRecord.edits:type_name -> edgeward.v1.Edit
+	7,  // 29: edgeward.v1.FeedRecord.items:type_name -> edgeward.v1.Item
+	64, // 30: edgeward.v1.FeedRecord.provisional_keys:type_name -> edgeward.v1.FeedRecord.Provisional
+	66, // 31: edgeward.v1.CreatePartitionsResponse.creations:type_name -> edgeward.v1.CreatePartitionsResponse.Creation
+	43, // 32: edgeward.v1.Location.ballot:type_name -> edgeward.v1.Ballot
+	44, // 33: edgeward.v1.Location.live_intents:type_name -> edgeward.v1.Intent
+	45, // 34: edgeward.v1.Location.moves:type_name -> edgeward.v1.MoveRecord
+	43, // 35: edgeward.v1.Intent.ballot:type_name -> edgeward.v1.Ballot
+	67, // 36: edgeward.v1.Intent.data_groups:type_name -> edgeward.v1.Intent.Group
+	67, // 37: edgeward.v1.Intent.witness_groups:type_name -> edgeward.v1.Intent.Group
+	5,  // 38: edgeward.v1.MoveRecord.cause:type_name -> edgeward.v1.MoveRecord.Cause
+	48, // 39: edgeward.v1.CallBatch.calls:type_name -> edgeward.v1.Call
+	8,  // 40: edgeward.v1.Call.get:type_name -> edgeward.v1.GetRequest
+	16, // 41: edgeward.v1.Call.put:type_name -> edgeward.v1.PutRequest
+	17, // 42: edgeward.v1.Call.delete:type_name -> edgeward.v1.DeleteRequest
+	10, // 43: edgeward.v1.Call.scan:type_name -> edgeward.v1.ScanRequest
+	18, // 44: edgeward.v1.Call.transact:type_name -> edgeward.v1.TransactRequest
+	14, // 45: edgeward.v1.Call.outcome:type_name -> edgeward.v1.OutcomeRequest
+	28, // 46: edgeward.v1.Call.watch:type_name -> edgeward.v1.WatchRequest
+	38, // 47: edgeward.v1.Call.create_partition:type_name -> edgeward.v1.CreatePartitionRequest
+	24, // 48: edgeward.v1.Call.delete_partition:type_name -> edgeward.v1.DeletePartitionRequest
+	25, // 49: edgeward.v1.Call.expire_partition:type_name -> edgeward.v1.ExpirePartitionRequest
+	39, // 50: edgeward.v1.Call.locate:type_name -> edgeward.v1.LocateRequest
+	40, // 51: edgeward.v1.Call.move:type_name -> edgeward.v1.MoveRequest
+	41, // 52: edgeward.v1.Call.pin:type_name -> edgeward.v1.PinRequest
+	12, // 53: edgeward.v1.Call.count:type_name -> edgeward.v1.CountRequest
+	22, // 54: edgeward.v1.Call.issue_partition:type_name -> edgeward.v1.IssuePartitionRequest
+	19, // 55: edgeward.v1.Call.trade:type_name -> edgeward.v1.TradeRequest
+	32, // 56: edgeward.v1.Call.feed:type_name -> edgeward.v1.FeedRequest
+	50, // 57: edgeward.v1.ReplyBatch.replies:type_name -> edgeward.v1.Reply
+	53, // 58: edgeward.v1.ReplyBatch.error:type_name -> edgeward.v1.Error
+	53, // 59: edgeward.v1.Reply.error:type_name -> edgeward.v1.Error
+	9,  // 60: edgeward.v1.Reply.get:type_name -> edgeward.v1.GetResponse
+	26, // 61: edgeward.v1.Reply.write:type_name -> edgeward.v1.WriteResponse
+	11, // 62: edgeward.v1.Reply.scan:type_name -> edgeward.v1.ScanResponse
+	15, // 63: edgeward.v1.Reply.outcome:type_name -> edgeward.v1.OutcomeResponse
+	29, // 64: edgeward.v1.Reply.watch:type_name -> edgeward.v1.WatchResponse
+	42, // 65: edgeward.v1.Reply.location:type_name -> edgeward.v1.Location
+	13, // 66: edgeward.v1.Reply.count:type_name -> edgeward.v1.CountResponse
+	23, // 67: edgeward.v1.Reply.issued:type_name -> edgeward.v1.IssuePartitionResponse
+	34, // 68: edgeward.v1.Reply.feed:type_name -> edgeward.v1.FeedResponse
+	51, // 69: edgeward.v1.Reply.trace:type_name -> edgeward.v1.Span
+	6,  // 70: edgeward.v1.Span.stage:type_name -> edgeward.v1.Span.Stage
+	2,  // 71: edgeward.v1.Error.reason:type_name -> edgeward.v1.Reason
+	1,  // 72: edgeward.v1.Error.fate:type_name -> edgeward.v1.Fate
+	7,  // 73: edgeward.v1.ActionResult.Got.item:type_name -> edgeward.v1.Item
+	53, // 74: edgeward.v1.CreatePartitionsResponse.Creation.error:type_name -> edgeward.v1.Error
+	8,  // 75: edgeward.v1.Data.Get:input_type -> edgeward.v1.GetRequest
+	10, // 76: edgeward.v1.Data.Scan:input_type -> edgeward.v1.ScanRequest
+	12, // 77: edgeward.v1.Data.Count:input_type -> edgeward.v1.CountRequest
+	14, // 78: edgeward.v1.Data.Outcome:input_type -> edgeward.v1.OutcomeRequest
+	39, // 79: edgeward.v1.Data.Locate:input_type -> edgeward.v1.LocateRequest
+	28, // 80: edgeward.v1.Data.Watch:input_type -> edgeward.v1.WatchRequest
+	32, // 81: edgeward.v1.Data.Feed:input_type -> edgeward.v1.FeedRequest
+	16, // 82: edgeward.v1.Data.Put:input_type -> edgeward.v1.PutRequest
+	17, // 83: edgeward.v1.Data.Delete:input_type -> edgeward.v1.DeleteRequest
+	18, // 84: edgeward.v1.Data.Transact:input_type -> edgeward.v1.TransactRequest
+	19, // 85: edgeward.v1.Data.Trade:input_type -> edgeward.v1.TradeRequest
+	22, // 86: edgeward.v1.Data.IssuePartition:input_type -> edgeward.v1.IssuePartitionRequest
+	24, // 87: edgeward.v1.Data.DeletePartition:input_type -> edgeward.v1.DeletePartitionRequest
+	25, // 88: edgeward.v1.Data.ExpirePartition:input_type -> edgeward.v1.ExpirePartitionRequest
+	36, // 89: edgeward.v1.Data.CreatePartitions:input_type -> edgeward.v1.CreatePartitionsRequest
+	40, // 90: edgeward.v1.Data.Move:input_type -> edgeward.v1.MoveRequest
+	41, // 91: edgeward.v1.Data.Pin:input_type -> edgeward.v1.PinRequest
+	47, // 92: edgeward.v1.Data.Stream:input_type -> edgeward.v1.CallBatch
+	9,  // 93: edgeward.v1.Data.Get:output_type -> edgeward.v1.GetResponse
+	11, // 94: edgeward.v1.Data.Scan:output_type -> edgeward.v1.ScanResponse
+	13, // 95: edgeward.v1.Data.Count:output_type -> edgeward.v1.CountResponse
+	15, // 96: edgeward.v1.Data.Outcome:output_type -> edgeward.v1.OutcomeResponse
+	42, // 97: edgeward.v1.Data.Locate:output_type -> edgeward.v1.Location
+	29, // 98: edgeward.v1.Data.Watch:output_type -> edgeward.v1.WatchResponse
+	34, // 99: edgeward.v1.Data.Feed:output_type -> edgeward.v1.FeedResponse
+	26, // 100: edgeward.v1.Data.Put:output_type -> edgeward.v1.WriteResponse
+	26, // 101: edgeward.v1.Data.Delete:output_type -> edgeward.v1.WriteResponse
+	26, // 102: edgeward.v1.Data.Transact:output_type -> edgeward.v1.WriteResponse
+	26, // 103: edgeward.v1.Data.Trade:output_type -> edgeward.v1.WriteResponse
+	23, // 104: edgeward.v1.Data.IssuePartition:output_type -> edgeward.v1.IssuePartitionResponse
+	26, // 105: edgeward.v1.Data.DeletePartition:output_type -> edgeward.v1.WriteResponse
+	26, // 106: edgeward.v1.Data.ExpirePartition:output_type -> edgeward.v1.WriteResponse
+	37, // 107: edgeward.v1.Data.CreatePartitions:output_type -> edgeward.v1.CreatePartitionsResponse
+	42, // 108: edgeward.v1.Data.Move:output_type -> edgeward.v1.Location
+	42, // 109: edgeward.v1.Data.Pin:output_type -> edgeward.v1.Location
+	49, // 110: edgeward.v1.Data.Stream:output_type -> edgeward.v1.ReplyBatch
+	93, // [93:111] is the sub-list for method output_type
+	75, // [75:93] is the sub-list for method input_type
+	75, // [75:75] is the sub-list for extension type_name
+	75, // [75:75] is the sub-list for extension extendee
+	0,  // [0:75] is the sub-list for field type_name
 }
 
 func init() { file_edgeward_v1_edgeward_proto_init() }
@@ -6552,6 +6759,7 @@ func file_edgeward_v1_edgeward_proto_init() {
 		(*Action_Get_)(nil),
 		(*Action_Max_)(nil),
 		(*Action_DeleteRange_)(nil),
+		(*Action_Enqueue_)(nil),
 	}
 	file_edgeward_v1_edgeward_proto_msgTypes[18].OneofWrappers = []any{}
 	file_edgeward_v1_edgeward_proto_msgTypes[19].OneofWrappers = []any{}
@@ -6566,11 +6774,11 @@ func file_edgeward_v1_edgeward_proto_init() {
 	file_edgeward_v1_edgeward_proto_msgTypes[22].OneofWrappers = []any{}
 	file_edgeward_v1_edgeward_proto_msgTypes[24].OneofWrappers = []any{}
 	file_edgeward_v1_edgeward_proto_msgTypes[25].OneofWrappers = []any{}
-	file_edgeward_v1_edgeward_proto_msgTypes[26].OneofWrappers = []any{}
 	file_edgeward_v1_edgeward_proto_msgTypes[27].OneofWrappers = []any{}
-	file_edgeward_v1_edgeward_proto_msgTypes[33].OneofWrappers = []any{}
+	file_edgeward_v1_edgeward_proto_msgTypes[28].OneofWrappers = []any{}
 	file_edgeward_v1_edgeward_proto_msgTypes[34].OneofWrappers = []any{}
-	file_edgeward_v1_edgeward_proto_msgTypes[40].OneofWrappers = []any{
+	file_edgeward_v1_edgeward_proto_msgTypes[35].OneofWrappers = []any{}
+	file_edgeward_v1_edgeward_proto_msgTypes[41].OneofWrappers = []any{
 		(*Call_Get)(nil),
 		(*Call_Put)(nil),
 		(*Call_Delete)(nil),
@@ -6589,7 +6797,7 @@ func file_edgeward_v1_edgeward_proto_init() {
 		(*Call_Trade)(nil),
 		(*Call_Feed)(nil),
 	}
-	file_edgeward_v1_edgeward_proto_msgTypes[42].OneofWrappers = []any{
+	file_edgeward_v1_edgeward_proto_msgTypes[43].OneofWrappers = []any{
 		(*Reply_Error)(nil),
 		(*Reply_Get)(nil),
 		(*Reply_Write)(nil),
@@ -6601,17 +6809,17 @@ func file_edgeward_v1_edgeward_proto_init() {
 		(*Reply_Issued)(nil),
 		(*Reply_Feed)(nil),
 	}
-	file_edgeward_v1_edgeward_proto_msgTypes[45].OneofWrappers = []any{}
 	file_edgeward_v1_edgeward_proto_msgTypes[46].OneofWrappers = []any{}
-	file_edgeward_v1_edgeward_proto_msgTypes[51].OneofWrappers = []any{}
-	file_edgeward_v1_edgeward_proto_msgTypes[57].OneofWrappers = []any{}
+	file_edgeward_v1_edgeward_proto_msgTypes[47].OneofWrappers = []any{}
+	file_edgeward_v1_edgeward_proto_msgTypes[52].OneofWrappers = []any{}
+	file_edgeward_v1_edgeward_proto_msgTypes[59].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_edgeward_v1_edgeward_proto_rawDesc), len(file_edgeward_v1_edgeward_proto_rawDesc)),
 			NumEnums:      7,
-			NumMessages:   59,
+			NumMessages:   61,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

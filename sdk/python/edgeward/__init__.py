@@ -2,13 +2,14 @@
 
 from .client import Client, Issued, connect
 from .errors import EdgewardError, TransferError
-from .messages import Action, Change, Condition, Edit, FeedRecord, Item, Location, WriteResponse
+from .messages import Action, Change, Condition, Edit, FeedRecord, Item, Location, Timer, WriteResponse
 from .partition import Partition, Transfer
 from .steps import (
     absent,
     add,
     delete,
     delete_range,
+    enqueue,
     exists,
     get,
     integer_is,
@@ -17,7 +18,7 @@ from .steps import (
     value_is,
     version_is,
 )
-from .streams import Feed, Snapshot, Watch
+from .streams import Feed, Snapshot, Timers, Watch
 
 __all__ = [
     "Action",
@@ -33,6 +34,8 @@ __all__ = [
     "Location",
     "Partition",
     "Snapshot",
+    "Timer",
+    "Timers",
     "Transfer",
     "TransferError",
     "Watch",
@@ -42,6 +45,7 @@ __all__ = [
     "connect",
     "delete",
     "delete_range",
+    "enqueue",
     "exists",
     "get",
     "integer_is",

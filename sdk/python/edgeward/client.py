@@ -12,7 +12,7 @@ from . import _native, messages
 from ._units import Bytes, to_bytes, to_ms
 from .messages import Action, WriteResponse
 from .partition import Partition
-from .streams import Feed
+from .streams import Feed, Timers
 
 
 @dataclass(slots=True)
@@ -90,6 +90,12 @@ class Client:
     def feed(self, keyspace: str, group: str, *, zones: Sequence[str] = (), lease: float = 10) -> Feed:
         """Joins a group that `edgeward keyspace alter` has added. `zones` takes only what is led in those."""
         return Feed(self._connection.feed(keyspace, group, zones, lease))
+
+    def timers(
+        self, keyspace: str, queue: str, *, zones: Sequence[str] = (), lease: float = 10, limit: int = 64
+    ) -> Timers:
+        """Joins a queue's workers. It takes up to `limit` timers from each node at once."""
+        return Timers(self._connection.timers((keyspace, queue), zones, lease, limit))
 
     def set_token(self, token: str) -> None:
         """Replaces the token, such as before it expires."""

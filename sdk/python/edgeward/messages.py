@@ -239,6 +239,7 @@ class Action:
     get: ActionGet | None = None
     max: ActionMax | None = None
     delete_range: ActionDeleteRange | None = None
+    enqueue: ActionEnqueue | None = None
 
 
 @dataclass(slots=True)
@@ -332,6 +333,17 @@ class FeedRequest:
     node: int = 0
     receipt: bytes = b""
     lease_ms: int | None = None
+    queue: str = ""
+    limit: int = 0
+
+
+@dataclass(slots=True)
+class Timer:
+    partition: bytes = b""
+    key: bytes = b""
+    payload: bytes = b""
+    due_ms: int = 0
+    attempt: int = 0
 
 
 @dataclass(slots=True)
@@ -344,6 +356,7 @@ class FeedResponse:
     lag_ms: int = 0
     waiting_editions: Sequence[int] = ()
     covers: Sequence[int] = ()
+    timers: Sequence[Timer] = ()
 
 
 @dataclass(slots=True)
@@ -588,6 +601,13 @@ class ActionDeleteRange:
     end: bytes | None = None
     prefix: bytes = b""
     limit: int = 0
+
+
+@dataclass(slots=True)
+class ActionEnqueue:
+    queue: str = ""
+    payload: bytes = b""
+    delay_ms: int = 0
 
 
 @dataclass(slots=True)

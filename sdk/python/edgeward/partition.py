@@ -3,7 +3,7 @@
 from collections.abc import Iterable, Iterator
 from typing import TypedDict, cast
 
-from . import _native, messages
+from . import _native, messages, steps
 from ._units import Bytes, to_age, to_bound, to_bytes, to_ttl
 from .messages import Action, Condition, Item, Location, WriteResponse
 from .streams import Snapshot, Watch
@@ -105,6 +105,10 @@ class Partition:
     def delete(self, key: Bytes, *, request_id: str = "", timeout: float | None = None) -> WriteResponse:
         request = messages.DeleteRequest(**self._at, request_id=request_id.encode(), key=to_bytes(key))
         return cast(WriteResponse, self._connection.call(request, timeout))
+
+    def acknowledge(self, key: Bytes, actions: Iterable[Action] = (), *, timeout: float | None = None) -> bool:
+        """Removes the timer with this key and does the actions, if it is still there. Gives whether it was."""
+        return self.transact([steps.delete(key), *actions], when=[steps.exists(key)], timeout=timeout).applied
 
     def transact(
         self,

@@ -3,7 +3,7 @@
 from typing import Literal
 
 from . import messages
-from ._units import Bytes, to_bound, to_bytes, to_ttl
+from ._units import Bytes, to_bound, to_bytes, to_ms, to_ttl
 from .messages import Action, Compare, Condition
 
 Relation = Literal["==", "!=", "<", "<=", ">", ">="]
@@ -73,3 +73,8 @@ def get(key: Bytes) -> Action:
 def delete_range(prefix: Bytes, *, start: Bytes = b"", end: Bytes | None = None, limit: int = 0) -> Action:
     """Removes the lowest keys of a range, 1,000 at most. Its result's `deleted_range` says whether more remain."""
     return Action(delete_range=messages.ActionDeleteRange(to_bytes(start), to_bound(end), to_bytes(prefix), limit))
+
+
+def enqueue(queue: str, payload: Bytes, *, delay: float) -> Action:
+    """Sets a timer. Workers get it once `delay` seconds have passed since the time in the request's ID."""
+    return Action(enqueue=messages.ActionEnqueue(queue, to_bytes(payload), to_ms(delay)))

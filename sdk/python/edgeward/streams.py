@@ -1,4 +1,4 @@
-"""The changes of one partition, and of a whole keyspace."""
+"""The changes of one partition, those of a whole keyspace, and a queue's timers."""
 
 from __future__ import annotations
 
@@ -6,7 +6,7 @@ from collections.abc import Iterator
 from dataclasses import dataclass
 
 from . import _native
-from .messages import Change, FeedRecord, WatchResponse
+from .messages import Change, FeedRecord, Timer, WatchResponse
 
 
 @dataclass(slots=True)
@@ -76,6 +76,31 @@ class Feed:
             self.ack()
 
     def __enter__(self) -> Feed:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+
+class Timers:
+    """One worker. It gets each due timer, and again after its lease, until `Partition.acknowledge` has removed it."""
+
+    def __init__(self, native: _native.Timers) -> None:
+        self._native = native
+
+    def next(self, *, timeout: float | None = None) -> list[Timer]:
+        """The next batch. A `TimeoutError` loses nothing."""
+        return self._native.next(timeout)
+
+    def close(self) -> None:
+        """Gives back the timers that `next` has yet to return."""
+        self._native.close()
+
+    def __iter__(self) -> Iterator[Timer]:
+        while True:
+            yield from self.next()
+
+    def __enter__(self) -> Timers:
         return self
 
     def __exit__(self, *_: object) -> None:

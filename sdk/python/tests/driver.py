@@ -33,6 +33,7 @@ def actions(steps: list[Json]) -> list[edgeward.Action]:
         "put": lambda it: edgeward.put(it["key"], str(it["number"]).rjust(it["width"], "0")),
         "delete": lambda it: edgeward.delete(it["key"]),
         "add": lambda it: edgeward.add(it["key"], it["number"]),
+        "enqueue": lambda it: edgeward.enqueue(it["key"], it["key"], delay=it["number"] / 1000),
         "get": lambda it: edgeward.get(it["key"]),
     }
     return [kinds[step["kind"]](step) for step in steps]
@@ -78,6 +79,12 @@ class Order:
     def get(self) -> Json:
         got = self.at.read(self.fields["key"], timeout=self.limit)
         return {"version": got.version, "results": [lookup(got.item)]}
+
+    def work(self) -> Json:
+        with self.client.timers(self.at.keyspace, self.fields["key"], limit=1) as timers:
+            [timer] = timers.next(timeout=self.limit)
+        self.client.partition(self.at.keyspace, timer.partition).acknowledge(timer.key, [edgeward.add("paid", 1)])
+        return {"version": self.at.read("paid").version, "next": text(timer.payload)}
 
     def scan(self) -> Json:
         page = self.at.scan(start=self.fields["key"], limit=self.fields["page_length"], timeout=self.limit)

@@ -7,6 +7,7 @@ import { routeOf } from "./dispatch/call.js";
 import type { Stats } from "./dispatch/dispatcher.js";
 import { EdgewardError, failWrite, refused } from "./errors.js";
 import { type FeedBatch, type FeedOptions, feed } from "./feed.js";
+import { type Timer, type TimerOptions, timers } from "./timers.js";
 import { Mirrors } from "./mirrors.js";
 import { Partition, copied } from "./partition.js";
 import type { Session } from "./session.js";
@@ -143,7 +144,15 @@ export class Client {
     group: string,
     options: FeedOptions = {},
   ): AsyncGenerator<FeedBatch, void> {
-    return feed(this.#session, keyspace, group, options);
+    return feed(this.#session, keyspace, { group, queue: "" }, options);
+  }
+
+  /**
+   * Joins the workers of a queue, which needs no setting up. It gives each timer once it is due, and again
+   * after its lease, until somebody has acknowledged it. It waits out every passing failure.
+   */
+  timers(keyspace: string, queue: string, options: TimerOptions = {}): AsyncGenerator<Timer, void> {
+    return timers(this.#session, keyspace, queue, options);
   }
 
   /** For a caller that records a write's ID before making it, so that it can repeat it after a crash. */

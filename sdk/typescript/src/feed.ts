@@ -1,10 +1,12 @@
-// Consumes a keyspace's feed, as one of a group. It keeps one poll under way for each node.
+// Consumes a keyspace's feed as one of a group, or a queue's timers as one of its workers.
+// It keeps one poll under way for each node.
 
 import { routeOf } from "./dispatch/call.js";
 import { EdgewardError, refused } from "./errors.js";
 import type { Session } from "./session.js";
 import type { FeedRecord } from "./types.js";
 import { STEP_TIMEOUT_MS, persist } from "./watch.js";
+import type * as wire from "./wire/messages.js";
 import * as requests from "./wire/requests.js";
 
 const CLOSING_MS = 2000;
@@ -25,15 +27,16 @@ export interface FeedBatch {
   ack(): void;
 }
 
-type Answer = { node: number; records: readonly FeedRecord[]; receipt: Uint8Array };
+type Given = { records: readonly FeedRecord[]; timers: readonly wire.Timer[] };
+type Answer = Given & { node: number; receipt: Uint8Array };
 
 /** @internal */
 export async function* feed(
   session: Session,
   keyspace: string,
-  group: string,
+  source: { group: string; queue: string; limit?: number },
   { zones, leaseMs, signal: given }: FeedOptions,
-): AsyncGenerator<FeedBatch, void> {
+): AsyncGenerator<FeedBatch & Given, void> {
   if (leaseMs !== undefined && !(leaseMs >= 1)) throw new RangeError("leaseMs is not a time");
   const closing = new AbortController();
   const signal = given ? AbortSignal.any([given, closing.signal]) : closing.signal;
@@ -44,7 +47,14 @@ export async function* feed(
   let wake = () => {};
 
   const call = (node: number, leaseMs?: number, options = {}) => {
-    const poll = { keyspace, group, consumer, node, receipt: receipts.get(node) ?? "", leaseMs };
+    const poll = {
+      keyspace,
+      ...source,
+      consumer,
+      node,
+      receipt: receipts.get(node) ?? "",
+      leaseMs,
+    };
     return session.call<"feed">(
       "watch",
       routeOf(keyspace, `~feed~${node}`),
@@ -76,9 +86,10 @@ export async function* feed(
       while (answers.length === 0) await new Promise<void>((resolve) => (wake = resolve));
       const answer = answers.shift()!;
       if ("error" in answer) throw answer.error;
-      const { node, records, receipt } = answer;
+      const { node, records, timers, receipt } = answer;
       receipts.set(node, undefined);
-      if (records.length > 0) yield { records, ack: () => void receipts.set(node, receipt) };
+      const ack = () => void receipts.set(node, receipt);
+      if (records.length + timers.length > 0) yield { records, timers, ack };
       poll(node);
     }
   } finally {

@@ -13,6 +13,7 @@ export { EdgewardError, type Fate, type Reason } from "./errors.js";
 export type { FeedBatch, FeedOptions } from "./feed.js";
 export type { Mirrored, Mirrors } from "./mirrors.js";
 export { Partition, type ScanOptions } from "./partition.js";
+export type { Timer, TimerOptions } from "./timers.js";
 export type { ClusterNode, Topology, Zone } from "./topology.js";
 export * from "./transaction.js";
 export { Transfer, TransferError, type TransferOptions } from "./transfer.js";

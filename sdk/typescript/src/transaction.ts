@@ -48,6 +48,7 @@ interface Kinds {
   add: { takes: { key: Bytes; delta: Integer }; gives: bigint };
   get: { takes: { key: Bytes }; gives: Item | undefined };
   max: { takes: { key: Bytes; value: Integer }; gives: { value: bigint; raised: boolean } };
+  enqueue: { takes: { queue: string; payload: Bytes; delayMs: number }; gives: undefined };
   removeRange: { takes: Range & { limit?: number }; gives: { count: number; more: boolean } };
 }
 
@@ -78,6 +79,14 @@ export const get = (key: Bytes): Action<"get"> => ({ kind: "get", key });
 
 /** Raises an integer to `value`, unless it is as high already. An absent key is set. */
 export const max = (key: Bytes, value: Integer): Action<"max"> => ({ kind: "max", key, value });
+
+/**
+ * Sets a timer in the partition. Workers get it from `client.timers` once `delayMs` have passed since
+ * the time in the request's ID.
+ */
+export function enqueue(queue: string, payload: Bytes, delayMs: number): Action<"enqueue"> {
+  return { kind: "enqueue", queue, payload, delayMs };
+}
 
 /**
  * Removes the lowest keys of a range, at most `limit` or 1,000, and gives whether more remain. A

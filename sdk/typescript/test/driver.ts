@@ -9,14 +9,14 @@ import * as edgeward from "../src/node.js";
 type Place = [keyspace: string, name: string];
 
 interface Step {
-  kind: "put" | "delete" | "add" | "get";
+  kind: "put" | "delete" | "add" | "get" | "enqueue";
   key: string;
   number: number;
   width: number;
 }
 
 type Order = { n: number; site: string; at: Place; timeout_ms: number } & (
-  | { do: "get"; key: string }
+  | { do: "get" | "work"; key: string }
   | { do: "nearby"; key: string; max_age_ms: number | null; least_version: number | null }
   | { do: "scan"; key: string; page_length: number }
   | { do: "write"; id: string | null; at_least: Step | null; steps: Step[] }
@@ -63,6 +63,12 @@ async function obey(client: edgeward.Client, order: Order): Promise<object> {
       const { version, item } = await partition.lookUp(order.key, { timeoutMs });
       return { version: Number(version), results: [describeResult(item)] };
     }
+    case "work":
+      for await (const timer of client.timers(order.at[0], order.key, { limit: 1 })) {
+        await timer.acknowledge([edgeward.add("paid", 1)]);
+        return { version: Number((await partition.lookUp("paid")).version), next: timer.text };
+      }
+      throw new Error("the timers have ended");
     case "scan": {
       const page = await partition.page({ start: order.key, limit: order.page_length, timeoutMs });
       return {
@@ -173,6 +179,7 @@ function conditionsOf(least: Step | null): edgeward.Condition[] {
 
 function actionOf({ kind, key, number, width }: Step): edgeward.Action {
   if (kind === "put") return edgeward.put(key, String(number).padStart(width, "0"));
+  if (kind === "enqueue") return edgeward.enqueue(key, key, number);
   if (kind === "add") return edgeward.add(key, number);
   return kind === "delete" ? edgeward.remove(key) : edgeward.get(key);
 }

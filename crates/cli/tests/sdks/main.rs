@@ -19,6 +19,7 @@ mod repeats;
 mod rolling;
 mod seeds;
 mod slow;
+mod timers;
 mod transfers;
 
 use std::collections::BTreeMap;

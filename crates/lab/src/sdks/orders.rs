@@ -104,6 +104,11 @@ pub enum Task {
     Finish {
         dawdle_ms: u64,
     },
+    /// Takes one timer of the queue `key`, and acknowledges it while adding one to `paid`. Gives its payload as `next`.
+    /// An SDK with no workers takes the partition's first timer.
+    Work {
+        key: String,
+    },
     /// Counts the tickets swept.
     Sweep,
     /// Counts the client's extra attempts.
@@ -140,6 +145,8 @@ pub enum StepKind {
     Delete,
     Add,
     Get,
+    /// Sets a timer in the queue `key`, with that as its payload, and a delay of `number` milliseconds.
+    Enqueue,
 }
 
 /// A driver may leave out any field but `n`.

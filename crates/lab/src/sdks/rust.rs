@@ -123,6 +123,7 @@ async fn obey(client: &Client, order: Order, tell: impl Fn(Answer)) -> Result<An
             }
             answer.count = transfers.len() as u64;
         }
+        Task::Work { key } => answer = timeout(limit, work(&at, key)).await??,
         Task::Sweep => answer.count = timeout(limit, at.sweep_tickets()).await?? as u64,
         Task::Retries => answer.count = client.stats().retries + client.stats().hedges,
         Task::Flood { writers, width, duration_ms } => {
@@ -153,6 +154,15 @@ async fn nearby(
     let version = got.version.min(page.version).min(snapshot.version);
     let age_ms = age_ms.min(got.age_ms.min(page.age_ms).unwrap_or(0)).into();
     Ok(Answer { version, results: vec![lookup(got.item)], count, age_ms, ..Answer::default() })
+}
+
+async fn work(at: &Partition, queue: String) -> Result<Answer> {
+    let mut timers = at.client().timers(at.keyspace(), queue).limit(1);
+    let timer = timers.next().await?.remove(0);
+    timers.close().await;
+    let pay = Transaction::new().acknowledge(timer.key).add("paid", 1);
+    let paid = at.client().partition(at.keyspace(), timer.partition).transact(pay).await?;
+    Ok(Answer { next: Some(text(&timer.payload)), ..written(paid) })
 }
 
 async fn write(mut call: Operation<api::WriteResponse>, id: Option<String>) -> Result<Answer> {
@@ -208,6 +218,7 @@ fn transaction(at_least: Option<Step>, steps: Vec<Step>) -> Transaction {
         StepKind::Delete => so_far.delete(key),
         StepKind::Add => so_far.add(key, number),
         StepKind::Get => so_far.get(key),
+        StepKind::Enqueue => so_far.enqueue(key.clone(), key, Duration::from_millis(number as u64)),
     })
 }
 

@@ -1,4 +1,4 @@
-//! A leader's part in its keyspace's [feed](edgeward_store::feed). It keeps nothing itself.
+//! A leader's part in its keyspace's [feed](edgeward_store::feed), and in handing out timers. It keeps nothing itself.
 //!
 //! **The rule: a command that may change a partition has the feed's terms in its own entry, unless the state is known
 //! to have them.** An election may keep one entry and lose the one before. Terms never give way to earlier ones.
@@ -8,6 +8,7 @@ use edgeward_schema::Answer;
 use edgeward_schema::feed::Batch;
 use edgeward_schema::issued::is_registry;
 use edgeward_store::feed::{GroupId, Position, Stretch, Terms, Update, pin_in};
+use edgeward_store::timers::Sight;
 use edgeward_store::{Command, Party, State};
 
 use crate::core::Core;
@@ -63,6 +64,21 @@ impl<'a> Feeder<'a> {
         let stretch = self.core.with_state(env, |state, pages| state.stretch(reader, pages));
         residency::give_back_if_crowded(self.core, env);
         stretch.ok_or(NotNow::Reading)
+    }
+
+    /// See [`State::timers`].
+    pub fn timers(&mut self, search: (&str, u64, usize), env: &mut Env) -> Result<Sight, NotNow> {
+        if !self.is_sure || !residency::admit(self.core, env) {
+            return Err(NotNow::Busy);
+        }
+        let (content, replica) = self.core.content_mut();
+        if !content.preload(replica, env, |state, _, pages| state.preload_for_timers(search, pages))
+        {
+            return Err(NotNow::Reading);
+        }
+        let sight = self.core.with_state(env, |state, pages| state.timers(search, pages));
+        residency::give_back_if_crowded(self.core, env);
+        sight.ok_or(NotNow::Reading)?.ok_or(NotNow::Busy)
     }
 
     /// Whether the group may have acknowledged nothing of this generation.
@@ -121,7 +137,8 @@ pub(super) fn begin(is_handed_over: bool, core: &Core, env: &mut Env) {
 }
 
 /// The state has been seen for the first time.
-pub(super) fn report_first(core: &Core, env: &mut Env) {
+pub(super) fn report_first(core: &mut Core, env: &mut Env) {
+    report_timers(core, env);
     if let Some(state) =
         core.content().cached().filter(|it| it.feed_revision().is_some() || is_fed(core, env))
     {
@@ -131,9 +148,20 @@ pub(super) fn report_first(core: &Core, env: &mut Env) {
 
 /// The state has changed.
 #[inline]
-pub(super) fn report(core: &Core, env: &mut Env) {
+pub(super) fn report(core: &mut Core, env: &mut Env) {
+    if core.content().cached().is_some_and(State::has_timer_news) {
+        report_timers(core, env);
+    }
     if let Some(state) = core.content().cached().filter(|it| it.feed_revision().is_some()) {
         env.push(Effect::Backlog(state.backlog()));
+    }
+}
+
+#[cold]
+fn report_timers(core: &mut Core, env: &mut Env) {
+    let has_any = core.with_state(env, |state, pages| state.take_timer_news(pages)).flatten();
+    if has_any != Some(false) {
+        env.push(Effect::Timers(has_any));
     }
 }
 
@@ -154,6 +182,7 @@ pub(super) fn tell_successor(group: GroupId, core: &mut Core, env: &mut Env) -> 
 
 /// The lead has ended.
 pub(super) fn end(env: &mut Env) {
+    env.push(Effect::Timers(Some(false)));
     if !env.view().catalog().feeds.is_empty() {
         env.push(Effect::Backlog(None));
     }

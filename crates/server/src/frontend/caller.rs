@@ -224,11 +224,12 @@ impl Caller {
     /// Checks a request, and takes room for it. [`Self::finish`] or [`Self::forget`] must follow.
     pub(super) fn admit(
         &self,
-        request: call::Request,
+        mut request: call::Request,
         timeout_ms: u32,
         keyspaces: &mut Keyspaces,
         catalog: &Catalog,
     ) -> Result<(Admitted, Request), Error> {
+        super::timers::lower(&mut request, || self.handle.unix_ms(), catalog)?;
         let mut group = 0;
         let (asked, request, issues) = match request {
             call::Request::Feed(call) => {
@@ -426,7 +427,7 @@ impl Caller {
         if let Ok(Answer::Fed(batch)) = response.result {
             let may_read = |name: &str| self.check_keyspace(Access::Read, Some(name)).is_ok();
             let batch = feeds::response((admitted.group, *batch), response.leader, may_read);
-            return reply::Response::Feed(batch);
+            return batch.map_or_else(reply::Response::Error, reply::Response::Feed);
         }
         let mut reply = answers::reply(admitted.asked, response, &catalog.topology);
         if let Some(name) = admitted.issued.as_ref().and_then(|it| it.get()) {

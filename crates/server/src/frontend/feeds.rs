@@ -11,7 +11,7 @@ use edgeward_store::{Change, Edit, Party};
 use edgeward_topology::NodeId;
 
 use super::token::Token;
-use super::{answers, requests};
+use super::{answers, requests, timers};
 
 const DEFAULT_LEASE_MS: u32 = 10_000;
 const MAX_LEASE_MS: u32 = 3_600_000;
@@ -19,10 +19,14 @@ const MAX_LEASE_MS: u32 = 3_600_000;
 /// Acknowledging a change takes it from the group's other consumers, so reading the keyspace is not enough.
 pub(super) fn check_access(call: &api::FeedRequest, token: Option<&Token>) -> Result<(), Error> {
     let Some(claims) = token.filter(|it| it.rate().is_none()).map(Token::claims) else {
-        let message = "a feed needs a token that covers whole keyspaces, and has no rate";
+        let message =
+            "a feed or a queue needs a token that covers whole keyspaces, and has no rate";
         return Err(Error::new(Reason::Forbidden, message));
     };
     let has = |access| claims.scope().check_keyspace(access, Some(&call.keyspace));
+    if !call.queue.is_empty() {
+        return has(Access::Write);
+    }
     has(Access::Read)?;
     if has(Access::Admin).is_err() && !claims.grant().feed_groups.contains(&call.group) {
         let message = format!("the token does not name the feed group {:.64}", call.group);
@@ -43,7 +47,9 @@ pub(super) fn request(
     if !catalog.keyspaces.contains_key(&edition) {
         return Err(answers::failure(&Failure::NoSuchKeyspace(keyspace.clone())));
     }
-    let Some(&group) = catalog.feeds.get(keyspace).and_then(|feed| feed.groups.get(name)) else {
+    let take = (!call.queue.is_empty()).then(|| timers::take(call, catalog)).transpose()?;
+    let group = catalog.feeds.get(keyspace).and_then(|feed| feed.groups.get(name).copied());
+    let Some(group) = group.or(take.as_ref().map(|_| 0)) else {
         let message = format!(
             "keyspace {keyspace} has no feed group {name:.64?}: add it with `edgeward keyspace alter`"
         );
@@ -52,13 +58,13 @@ pub(super) fn request(
     let malformed = |message| Error::new(Reason::Malformed, message);
     let node = u16::try_from(call.node).ok().filter(|it| NodeId(*it) != NodeId::NOBODY);
     let node = node.ok_or_else(|| malformed("no node has that number"))?;
-    let receipt =
-        receipt(&call.receipt, group).ok_or_else(|| malformed("that is no feed's receipt"))?;
+    let receipt = receipt(if take.is_some() { &[] } else { &call.receipt[..] }, group)
+        .ok_or_else(|| malformed("that is no feed's receipt"))?;
     let lease_ms = match call.lease_ms.unwrap_or(DEFAULT_LEASE_MS) {
         lease_ms @ ..=MAX_LEASE_MS => lease_ms,
         _ => return Err(malformed("a lease lasts an hour at most")),
     };
-    let poll = Poll { node: NodeId(node), group, consumer: *consumer, receipt, lease_ms };
+    let poll = Poll { node: NodeId(node), group, consumer: *consumer, receipt, lease_ms, take };
     let (address, operation) =
         (Address::new(edition.into(), Bytes::new()), Operation::Feed(poll.into()));
     Ok((group, Request { address, origin: NodeId::NOBODY, player: None, timeout_ms, operation }))
@@ -78,9 +84,13 @@ pub(super) fn response(
     (group, mut batch): (GroupId, Batch),
     leader: Option<NodeId>,
     may_read: impl Fn(&str) -> bool,
-) -> api::FeedResponse {
-    let is_empty = batch.stretches.is_empty();
-    let receipt = if is_empty { Bytes::new() } else { batch.receipt().encode(group) };
+) -> Result<api::FeedResponse, Error> {
+    let (loan, timers) = timers::given(std::mem::take(&mut batch.taken))?;
+    let receipt = match (batch.stretches.is_empty(), timers.is_empty()) {
+        (false, _) => batch.receipt().encode(group),
+        (_, false) => loan,
+        _ => Bytes::new(),
+    };
     let mut records = Vec::new();
     for (_, party, stretch) in batch.stretches.drain(..) {
         let own = stretch.records().expect("a leader has read them from checked pages");
@@ -89,7 +99,7 @@ pub(super) fn response(
     let covers = batch.covers.iter().copied().map(answers::number).collect();
     let (leader, Batch { waiting: waiting_partitions, kept_bytes, lag_ms, waiting_editions, .. }) =
         (leader.map(answers::number), batch);
-    api::FeedResponse {
+    Ok(api::FeedResponse {
         records,
         leader,
         receipt,
@@ -98,7 +108,8 @@ pub(super) fn response(
         lag_ms,
         waiting_editions,
         covers,
-    }
+        timers,
+    })
 }
 
 fn record(record: Record, party: &Party, may_read: impl Fn(&str) -> bool) -> api::FeedRecord {

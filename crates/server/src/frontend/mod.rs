@@ -49,6 +49,7 @@ mod splitter;
 mod stream;
 mod subscriptions;
 mod tickets;
+mod timers;
 mod token;
 mod upload;
 mod websocket;

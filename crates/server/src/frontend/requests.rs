@@ -229,12 +229,15 @@ fn condition(condition: api::Condition) -> Result<Condition, Error> {
 
 fn action(action: api::Action) -> Result<Action, Error> {
     use api::action::Kind;
-    let needs = "an action needs one of put, delete, add, get, max or delete_range";
+    let needs = "an action needs one of put, delete, add, get, max, delete_range or enqueue";
     Ok(match action.kind.ok_or_else(|| Error::new(Reason::Malformed, needs))? {
         Kind::Put(put) => Action::Put { key: put.key, value: put.value, ttl_ms: put.ttl_ms },
         Kind::Delete(delete) => Action::Delete { key: delete.key },
         Kind::Add(add) => Action::Add { key: add.key, delta: add.delta },
         Kind::Get(get) => Action::Get { key: get.key },
+        Kind::Enqueue(_) => {
+            return Err(Error::new(Reason::Malformed, "this call cannot set a timer"));
+        }
         Kind::Max(max) => Action::Max { key: max.key, value: max.value },
         Kind::DeleteRange(it) => {
             let (start, end) = range(&it.start, it.end.as_deref(), &it.prefix)?;

@@ -1,4 +1,4 @@
-//! Gives consumers the changes of all the partitions that this node leads, in batches.
+//! Gives consumers the changes of all the partitions that this node leads, in batches, and workers their due [`timers`].
 //!
 //! **Nothing here must last.** Each partition has its own changes and its groups' positions
 //! ([`edgeward_store::feed`]). This is an index of those with a backlog, and the acknowledgements that are yet to be
@@ -8,6 +8,8 @@ mod backlogs;
 mod cover;
 mod group;
 mod predecessors;
+mod queue;
+mod timers;
 
 use std::collections::BTreeMap;
 
@@ -21,6 +23,7 @@ use edgeward_store::feed::{Backlog, GroupId, Update};
 use backlogs::Backlogs;
 use cover::Cover;
 use group::Group;
+use timers::Timers;
 
 use crate::partitions::Partitions;
 use crate::traffic::Traffic;
@@ -39,11 +42,16 @@ pub(crate) struct Feeds {
     /// By their keyspaces' public names.
     groups: BTreeMap<String, BTreeMap<GroupId, Group>>,
     cover: Cover,
+    timers: Timers,
     catalog_version: u64,
     sheds_at: Instant,
 }
 
 impl Feeds {
+    pub(crate) fn timers(&mut self) -> &mut Timers {
+        &mut self.timers
+    }
+
     /// A partition has said what it keeps.
     pub(crate) fn on_backlog(
         &mut self,
@@ -127,6 +135,7 @@ impl Feeds {
         for group in self.groups.values_mut().flat_map(BTreeMap::values_mut) {
             group.on_pages_read(id, &mut self.backlogs, partitions, traffic, view);
         }
+        self.timers.on_pages_read(id, partitions, traffic, view);
     }
 
     pub(crate) fn on_tick(
@@ -142,6 +151,7 @@ impl Feeds {
         if !is_sound {
             return;
         }
+        self.timers.on_tick(partitions, traffic, view);
         for (feed, groups) in &mut self.groups {
             for group in groups.values_mut() {
                 group.on_tick((feed, &mut self.backlogs), partitions, traffic, view);

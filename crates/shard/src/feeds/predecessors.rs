@@ -76,7 +76,7 @@ impl Predecessors {
                 player: None,
                 timeout_ms: TIMEOUT_MS,
                 operation: Operation::Feed(
-                    Poll { node, group, consumer: 0, receipt, lease_ms: 0 }.into(),
+                    Poll { node, group, consumer: 0, receipt, lease_ms: 0, take: None }.into(),
                 ),
             };
             let reply_to = ReplyTo::Router(DirectoryRequest::Predecessor(group), id);

@@ -23,7 +23,10 @@ pub(super) fn route(key: RequestKey, feeds: &mut Feeds, traffic: &mut Traffic, v
     let (node, peers) = (poll.node, view.peers());
     if node == view.me().node {
         let (edition, poll) = (pending.request().address.keyspace().clone(), (**poll).clone());
-        feeds.on_poll(key, (public_name(&edition), poll), traffic, view);
+        match poll.take {
+            Some(_) => feeds.timers().on_poll(key, (&edition, poll), traffic, view),
+            None => feeds.on_poll(key, (public_name(&edition), poll), traffic, view),
+        }
     } else if pending.may_forward()
         && pending.misses() == 0
         && peers.is_peer(node)

@@ -293,6 +293,7 @@ impl Router {
                     ForRouter::Directory(kind, id, Response { result, .. }) => {
                         self.on_directory_response(kind, id, result, partitions, traffic, view);
                     }
+                    ForRouter::Timers(id, it) => self.feeds.timers().on_news(id, it, partitions),
                     ForRouter::UnseenBacklog(id, it) => self.feeds.on_unseen(id, it, view),
                     ForRouter::Backlog(id, it) => self.feeds.on_backlog(id, it, partitions, view),
                     ForRouter::Trade(event) => {

@@ -5,12 +5,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use edgeward_node::feed::{Feed, Poll, Receipt};
+use edgeward_node::feed::{Feed, Poll, Receipt, Take};
 use edgeward_node::{Address, Answer, Operation, Request, Response, Ticket};
 use edgeward_paxos::PartitionId;
 use edgeward_store::feed::{GroupId, Record};
 use edgeward_topology::NodeId;
 
+use super::timers::{QUEUES, Timers};
 use crate::agenda::{Event, MS, SECOND};
 use crate::machine::Input;
 use crate::plan::DROPPED_KEYSPACE;
@@ -27,6 +28,7 @@ pub(crate) struct Consumers {
     polls: BTreeMap<Ticket, Option<usize>>,
     tickets: u64,
     pub(crate) are_all_awake: bool,
+    pub(super) timers: Timers,
 }
 
 /// One consumer's dealings with one node.
@@ -36,6 +38,8 @@ struct Lane {
     consumer: u64,
     node: NodeId,
     sleeps: bool,
+    /// If it is a worker's.
+    take: Option<Take>,
     /// What its next poll acknowledges.
     done: (Receipt, Vec<(PartitionId, Vec<Record>)>),
 }
@@ -71,10 +75,22 @@ impl Cluster {
         self.settle()?;
         say!(self, "FEEDING {feed:?}");
         let (shared, sleepy) = (feed.groups["shared"], feed.groups["sleepy"]);
-        let consumers = [(shared, false), (shared, false), (sleepy, self.dice.percent(60))];
+        let mut consumers = vec![
+            (shared, false, None),
+            (shared, false, None),
+            (sleepy, self.dice.percent(60), None),
+        ];
+        if self.plan.has_timers {
+            let take = |queue: &str, limit| Some(Take { queue: queue.into(), limit, loan: 0 });
+            consumers.extend([(0, false, take(QUEUES[0], 1)), (0, false, take(QUEUES[0], 64))]);
+            consumers.push((0, self.dice.percent(50), take(QUEUES[1], 3)));
+            names.iter().for_each(|it| self.add_players_with_timers(it));
+        }
         for keyspace in names {
-            for (node, (consumer, (group, sleeps))) in
-                self.all().iter().flat_map(|it| (0..).zip(consumers).map(move |of| (it, of)))
+            for (node, (consumer, (group, sleeps, take))) in self
+                .all()
+                .iter()
+                .flat_map(|it| (0..).zip(consumers.clone()).map(move |of| (it, of)))
             {
                 let (lanes, done) = (&mut self.consumers.lanes, Default::default());
                 self.agenda.after(0, Event::Poll(lanes.len()));
@@ -84,6 +100,7 @@ impl Cluster {
                     consumer,
                     node,
                     sleeps,
+                    take,
                     done,
                 });
             }
@@ -115,7 +132,14 @@ impl Cluster {
         let Lane { ref keyspace, group, consumer, node, done: (ref receipt, ref done), .. } = *lane;
         done.iter().for_each(|(id, records)| self.checks.feeds.acknowledged((group, *id), records));
         let lease_ms = self.dice.scale(50..=2000) as u32;
-        let poll = Poll { node, group, consumer, receipt: receipt.clone(), lease_ms };
+        let poll = Poll {
+            node,
+            group,
+            consumer,
+            receipt: receipt.clone(),
+            lease_ms,
+            take: lane.take.clone(),
+        };
         let request = Request {
             address: Address::new(keyspace.as_str().into(), Bytes::new()),
             origin: NodeId::NOBODY,
@@ -149,7 +173,11 @@ impl Cluster {
         let (lane, mut pause) = (&mut self.consumers.lanes[number], self.dice.scale(MS..=200 * MS));
         if let Some(Response { result: Ok(Answer::Fed(batch)), .. }) = response {
             let mut given = Vec::new();
-            for (id, _, stretch) in &batch.stretches {
+            // The checks of feeds know only keys that have numbers.
+            let players = &self.consumers.timers.players;
+            for (id, _, stretch) in
+                batch.stretches.iter().filter(|it| players.iter().all(|of| of.id() != it.0))
+            {
                 let records = stretch.clone().records().expect("a node has made them");
                 self.checks.feeds.delivered((lane.group, *id), &records, &mut self.tally)?;
                 given.push((*id, records));
@@ -157,6 +185,11 @@ impl Cluster {
             lane.done =
                 if self.dice.percent(90) { (batch.receipt(), given) } else { Default::default() };
             pause *= self.dice.weighted(&[(1, 9), (15, 1)]);
+            if let Some(take) = &mut lane.take {
+                take.loan = if self.dice.percent(90) { batch.taken.loan } else { 0 };
+                let queue = take.queue.clone();
+                self.on_timers(&queue, &batch.taken)?;
+            }
         }
         self.agenda.after(pause, Event::Poll(number));
         Ok(true)

@@ -7,6 +7,7 @@ mod audiences;
 mod consumers;
 mod recent;
 mod reuse;
+mod timers;
 mod trading;
 mod workload;
 

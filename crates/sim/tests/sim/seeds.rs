@@ -23,8 +23,15 @@ const OF_SEEDS_WITH_TRADES: [Rare; 11] = [
 ];
 const OF_SEEDS_WITH_RECENT_READS: [Rare; 4] =
     [Rare::ReadNearby, Rare::ReadByVersion, Rare::HadHome, Rare::Pushed];
-const OF_SEEDS_WITH_FEEDS: [Rare; 5] =
-    [Rare::Fed, Rare::FedTrade, Rare::FedAfterRestore, Rare::FedSettings, Rare::FeedHadGap];
+const OF_SEEDS_WITH_FEEDS: [Rare; 7] = [
+    Rare::Fed,
+    Rare::FedTrade,
+    Rare::FedAfterRestore,
+    Rare::FedSettings,
+    Rare::FeedHadGap,
+    Rare::TimerCame,
+    Rare::TimerCameAgain,
+];
 
 /// A seed that once found a bug, as it was then.
 pub(crate) fn without_feeds(seed: u64) -> Plan {

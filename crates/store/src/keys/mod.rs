@@ -85,6 +85,8 @@ pub(crate) struct Keys {
     reserved: u32,
     /// The earliest of the branches'.
     next_expiry_ms: u64,
+    /// Only a leader looks at it, and it is not stored.
+    pub(crate) has_new_timer: bool,
 }
 
 impl Default for Keys {
@@ -97,6 +99,7 @@ impl Default for Keys {
             size: 0,
             count: 0,
             next_expiry_ms: NEVER,
+            has_new_timer: false,
         }
     }
 }
@@ -199,6 +202,7 @@ impl Keys {
         let Entry { value, version, deadline } = new;
         self.size += (key.len() + value.len()) as u64;
         self.count += 1;
+        self.has_new_timer |= key.starts_with(crate::timers::PREFIX.as_bytes());
         let value = match value.len() {
             0..=MAX_SMALL_VALUE_BYTES => Value::Small(value),
             size => Value::Large { id: self.large.insert(value, pager.ledger), size: size as u32 },
@@ -397,6 +401,7 @@ impl Keys {
             size,
             count,
             next_expiry_ms,
+            has_new_timer: false,
         })
     }
 }

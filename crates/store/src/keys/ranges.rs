@@ -109,6 +109,18 @@ impl Keys {
         Ok(count + branches.map(|branch| u64::from(branch.count)).sum::<u64>())
     }
 
+    /// `None` if that would take a leaf that is not in memory.
+    pub(crate) fn has_any_at_hand(
+        &mut self,
+        range: KeyRange,
+        pager: &mut Pager,
+    ) -> Result<Option<bool>, Damage> {
+        let span = self.span(range);
+        let is_at_hand =
+            [span.start, span.end - 1].iter().all(|it| self.branches[*it].leaf.is_loaded());
+        is_at_hand.then(|| Ok(self.count(range, pager)? > 0)).transpose()
+    }
+
     /// The lowest `limit` keys of the range, with the sizes of their values. It reads no large value.
     pub(crate) fn lowest(
         &mut self,

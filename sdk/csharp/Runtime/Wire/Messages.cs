@@ -162,8 +162,8 @@ namespace Edgeward.Wire
 
     internal struct FeedRequestMessage
     {
-        public static ProtoWriter Encode(ProtoWriter to, string keyspace = null, string group = null, long? consumer = null, int? node = null, Bytes? receipt = null, int? leaseMs = null) =>
-            to.Text(1, keyspace).Text(2, group).Integer(3, consumer).Integer(4, node).Blob(5, receipt).Integer(6, leaseMs);
+        public static ProtoWriter Encode(ProtoWriter to, string keyspace = null, string group = null, long? consumer = null, int? node = null, Bytes? receipt = null, int? leaseMs = null, string queue = null, int? limit = null) =>
+            to.Text(1, keyspace).Text(2, group).Integer(3, consumer).Integer(4, node).Blob(5, receipt).Integer(6, leaseMs).Text(7, queue).Integer(8, limit);
     }
 
     internal struct ConditionMessage
@@ -175,7 +175,7 @@ namespace Edgeward.Wire
 
     internal struct ActionMessage
     {
-        public enum KindCase { None = 0, Put = 1, Delete = 2, Add = 3, Get = 4, Max = 5, DeleteRange = 6 }
+        public enum KindCase { None = 0, Put = 1, Delete = 2, Add = 3, Get = 4, Max = 5, DeleteRange = 6, Enqueue = 7 }
     }
 
     internal struct ActionPutMessage
@@ -212,6 +212,12 @@ namespace Edgeward.Wire
     {
         public static ProtoWriter Encode(ProtoWriter to, Bytes? start = null, Bytes? end = null, Bytes? prefix = null, int? limit = null) =>
             to.Blob(1, start).Blob(2, end).Blob(3, prefix).Integer(4, limit);
+    }
+
+    internal struct ActionEnqueueMessage
+    {
+        public static ProtoWriter Encode(ProtoWriter to, string queue = null, Bytes? payload = null, long? delayMs = null) =>
+            to.Text(1, queue).Blob(2, payload).Integer(3, delayMs);
     }
 
     internal struct ReplyBatchMessage
@@ -581,6 +587,7 @@ namespace Edgeward.Wire
         public const int RecordsField = 1;
         public const int WaitingEditionsField = 7;
         public const int CoversField = 8;
+        public const int TimersField = 9;
         public T[] ReadRecords<T>(Func<ProtoReader, T> read) => _allFields.ReadAll(1, read);
         public int? Leader => _leader.Field == 2 ? _leader.Int32 : (int?)null;
         public Bytes Receipt => _receipt.Blob();
@@ -589,6 +596,7 @@ namespace Edgeward.Wire
         public long LagMs => _lagMs.Integer;
         public T[] ReadWaitingEditions<T>(Func<ProtoReader, T> read) => _allFields.ReadAll(7, read);
         public T[] ReadCovers<T>(Func<ProtoReader, T> read) => _allFields.ReadAll(8, read);
+        public T[] ReadTimers<T>(Func<ProtoReader, T> read) => _allFields.ReadAll(9, read);
         private readonly ProtoReader _leader;
         private readonly ProtoReader _receipt;
         private readonly ProtoReader _waitingPartitions;
@@ -846,6 +854,34 @@ namespace Edgeward.Wire
                     case 19: _pinned = from; break;
                     case 21: _tradesSum = from; break;
                     case 22: _heldFor = from; break;
+                }
+            }
+        }
+    }
+
+    internal struct TimerMessage
+    {
+        public Bytes Partition => _partition.Blob();
+        public Bytes Key => _key.Blob();
+        public Bytes Payload => _payload.Blob();
+        public long DueMs => _dueMs.Integer;
+        public int Attempt => _attempt.Int32;
+        private readonly ProtoReader _partition;
+        private readonly ProtoReader _key;
+        private readonly ProtoReader _payload;
+        private readonly ProtoReader _dueMs;
+        private readonly ProtoReader _attempt;
+        public TimerMessage(ProtoReader from) : this()
+        {
+            while (from.MoveNext())
+            {
+                switch (from.Field)
+                {
+                    case 1: _partition = from; break;
+                    case 2: _key = from; break;
+                    case 3: _payload = from; break;
+                    case 4: _dueMs = from; break;
+                    case 5: _attempt = from; break;
                 }
             }
         }

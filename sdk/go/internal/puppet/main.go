@@ -193,6 +193,15 @@ func obey(client *edgeward.Client, o order, tell func(answer, error)) {
 			err = errors.Join(err, transfer.Finish(ctx))
 		}
 		tell(answer{Count: uint64(len(transfers))}, err)
+	case "work":
+		for timer, err := range client.Timers(ctx, o.At[0], o.Key, edgeward.TimerOptions{Limit: 1}) {
+			var paid edgeward.Written
+			if err == nil {
+				paid, err = timer.Partition.Transact(ctx, timer.Acknowledge(edgeward.Add("paid", 1)))
+			}
+			tell(answer{Version: paid.Version, Next: string(timer.Payload)}, err)
+			break
+		}
 	case "sweep":
 		swept, err := at.SweepTickets(ctx)
 		tell(answer{Count: uint64(swept)}, err)
@@ -254,10 +263,11 @@ func transaction(o order) (t edgeward.Transaction) {
 	}
 	for _, s := range o.Steps {
 		t.Actions = append(t.Actions, map[string]edgeward.Action{
-			"put":    edgeward.Put(s.Key, fmt.Appendf(nil, "%0*d", s.Width, s.Number)),
-			"delete": edgeward.Delete(s.Key),
-			"add":    edgeward.Add(s.Key, s.Number),
-			"get":    edgeward.Get(s.Key),
+			"put":     edgeward.Put(s.Key, fmt.Appendf(nil, "%0*d", s.Width, s.Number)),
+			"delete":  edgeward.Delete(s.Key),
+			"add":     edgeward.Add(s.Key, s.Number),
+			"get":     edgeward.Get(s.Key),
+			"enqueue": edgeward.Enqueue(s.Key, []byte(s.Key), time.Duration(s.Number)*time.Millisecond),
 		}[s.Kind])
 	}
 	return t

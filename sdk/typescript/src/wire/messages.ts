@@ -470,6 +470,8 @@ export interface FeedRequestOut {
   readonly node?: number;
   readonly receipt: Bytes;
   readonly leaseMs?: number;
+  readonly queue: string;
+  readonly limit?: number;
 }
 
 export function writeFeedRequest(to: Writer, it: FeedRequestOut): Writer {
@@ -479,6 +481,8 @@ export function writeFeedRequest(to: Writer, it: FeedRequestOut): Writer {
   to.uint32(4, it.node);
   to.bytes(5, it.receipt);
   to.uint32(6, it.leaseMs);
+  to.text(7, it.queue);
+  to.uint32(8, it.limit);
   return to;
 }
 
@@ -508,6 +512,7 @@ export interface ActionOut {
   readonly get?: ActionGetOut;
   readonly max?: ActionMaxOut;
   readonly deleteRange?: ActionDeleteRangeOut;
+  readonly enqueue?: ActionEnqueueOut;
 }
 
 export function writeAction(to: Writer, it: ActionOut): Writer {
@@ -517,6 +522,7 @@ export function writeAction(to: Writer, it: ActionOut): Writer {
   if ("get" in it) to.message(4, () => writeActionGet(to, it.get!));
   if ("max" in it) to.message(5, () => writeActionMax(to, it.max!));
   if ("deleteRange" in it) to.message(6, () => writeActionDeleteRange(to, it.deleteRange!));
+  if ("enqueue" in it) to.message(7, () => writeActionEnqueue(to, it.enqueue!));
   return to;
 }
 
@@ -585,6 +591,19 @@ export function writeActionDeleteRange(to: Writer, it: ActionDeleteRangeOut): Wr
   to.optionalBytes(2, it.end);
   to.bytes(3, it.prefix);
   to.uint32(4, it.limit);
+  return to;
+}
+
+export interface ActionEnqueueOut {
+  readonly queue: string;
+  readonly payload: Bytes;
+  readonly delayMs?: number;
+}
+
+export function writeActionEnqueue(to: Writer, it: ActionEnqueueOut): Writer {
+  to.text(1, it.queue);
+  to.bytes(2, it.payload);
+  to.uint(3, it.delayMs);
   return to;
 }
 
@@ -879,10 +898,11 @@ export interface FeedResponse {
   lagMs: number;
   waitingEditions: number[];
   covers: number[];
+  timers: Timer[];
 }
 
 export function readFeedResponse(from: Reader): FeedResponse {
-  const it: FeedResponse = { records: [], leader: undefined, receipt: EMPTY, waitingPartitions: undefined, keptBytes: 0, lagMs: 0, waitingEditions: [], covers: [] };
+  const it: FeedResponse = { records: [], leader: undefined, receipt: EMPTY, waitingPartitions: undefined, keptBytes: 0, lagMs: 0, waitingEditions: [], covers: [], timers: [] };
   for (let field; (field = from.next());) {
     if (field === 1) it.records.push(from.message(readFeedRecord));
     else if (field === 2) it.leader = from.uint();
@@ -892,6 +912,7 @@ export function readFeedResponse(from: Reader): FeedResponse {
     else if (field === 6) it.lagMs = from.uint();
     else if (field === 7) from.packed(() => it.waitingEditions.push(from.uint()));
     else if (field === 8) from.packed(() => it.covers.push(from.uint()));
+    else if (field === 9) it.timers.push(from.message(readTimer));
   }
   return it;
 }
@@ -1064,6 +1085,26 @@ export function readFeedRecord(from: Reader): FeedRecord {
     else if (field === 20) it.provisionalKeys.push(from.message(readFeedRecordProvisional));
     else if (field === 21) it.tradesSum = from.uint();
     else if (field === 22) it.heldFor = from.uint();
+  }
+  return it;
+}
+
+export interface Timer {
+  partition: string;
+  key: string;
+  payload: Uint8Array;
+  dueMs: number;
+  attempt: number;
+}
+
+export function readTimer(from: Reader): Timer {
+  const it: Timer = { partition: "", key: "", payload: EMPTY, dueMs: 0, attempt: 0 };
+  for (let field; (field = from.next());) {
+    if (field === 1) it.partition = from.text();
+    else if (field === 2) it.key = from.text();
+    else if (field === 3) it.payload = from.bytes();
+    else if (field === 4) it.dueMs = from.uint();
+    else if (field === 5) it.attempt = from.uint();
   }
   return it;
 }

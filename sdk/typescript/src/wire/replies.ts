@@ -50,7 +50,11 @@ export interface Responses {
   count: Versioned & { count: number };
   outcome: Pick<Versioned, "leader"> & { written?: Written; rejected?: Failure };
   watch: Pick<Versioned, "leader"> & Update;
-  feed: Pick<Versioned, "leader"> & { records: FeedRecord[]; receipt: Uint8Array };
+  feed: Pick<Versioned, "leader"> & {
+    records: FeedRecord[];
+    timers: wire.Timer[];
+    receipt: Uint8Array;
+  };
   location: Location;
   issued: Applied & { name: string; endsAt: Date };
 }

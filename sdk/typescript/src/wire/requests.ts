@@ -201,6 +201,8 @@ function action(it: Action): wire.ActionOut {
       return { get: it };
     case "max":
       return { max: it };
+    case "enqueue":
+      return { enqueue: { ...it, delayMs: millis(it.delayMs) } };
     case "removeRange":
       return { deleteRange: { limit: keyLimit(it.limit), ...bounds(it) } };
   }

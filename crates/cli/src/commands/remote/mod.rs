@@ -26,6 +26,7 @@ mod renew;
 mod schedule;
 mod signing_key;
 mod status;
+mod timers;
 mod token;
 mod top;
 mod topology;
@@ -76,6 +77,8 @@ pub(crate) enum Command {
     Watch(Remote<keys::Watch>),
     /// Print every change in a keyspace as JSON lines, as one of a group of consumers
     Feed(Remote<feed::Args>),
+    /// Print a queue's timers as JSON lines when they are due, as one of its workers
+    Timers(Remote<timers::Args>),
     /// Show who changed what in a partition, and with whom it traded, from a continuous backup
     History(Remote<history::Args>),
     /// Delete a partition after a while, or cancel that
@@ -147,6 +150,7 @@ pub(crate) fn run(command: Command) -> Result<ExitCode> {
         Command::Issue(remote) => execute(remote),
         Command::Watch(remote) => execute(remote),
         Command::Feed(remote) => execute(remote),
+        Command::Timers(remote) => execute(remote),
         Command::History(remote) => execute(remote),
         Command::Expire(remote) => execute(remote),
         Command::Where(remote) => execute(remote),

@@ -17,7 +17,7 @@ use crate::connection::Options;
 const CONDITIONS: &str = "'exists KEY', 'absent KEY', 'KEY >= INTEGER', 'value KEY = TEXT' or \
                           'version KEY = NUMBER', with any of = != < <= > >=";
 const ACTIONS: &str = "'put KEY VALUE', 'del KEY', 'del-prefix PREFIX', 'add KEY INTEGER', \
-                       'max KEY INTEGER' or 'get KEY'";
+                       'max KEY INTEGER', 'get KEY', 'enqueue QUEUE DELAY PAYLOAD' or 'ack KEY'";
 
 #[derive(clap::Args)]
 #[command(
@@ -81,8 +81,17 @@ type PlacedStep = ((String, String), Step);
 #[derive(Clone)]
 struct Step(String, Transaction);
 
+impl Step {
+    /// An acknowledgement is a condition as well as an action.
+    fn take_condition(&mut self) -> Option<Self> {
+        let (conditions, actions) = (std::mem::take(&mut self.1.conditions), Vec::new());
+        (!conditions.is_empty()).then(|| Self(self.0.clone(), Transaction { conditions, actions }))
+    }
+}
+
 impl Run for Txn {
-    async fn run(self, options: &Options, output: &mut Output) -> Result<bool> {
+    async fn run(mut self, options: &Options, output: &mut Output) -> Result<bool> {
+        self.conditions.extend(self.actions.iter_mut().filter_map(Step::take_condition));
         let transaction = Transaction {
             conditions: self.conditions.iter().flat_map(|step| step.1.conditions.clone()).collect(),
             actions: self.actions.iter().flat_map(|step| step.1.actions.clone()).collect(),
@@ -95,7 +104,9 @@ impl Run for Txn {
 }
 
 impl Run for Trade {
-    async fn run(self, options: &Options, output: &mut Output) -> Result<bool> {
+    async fn run(mut self, options: &Options, output: &mut Output) -> Result<bool> {
+        let placed = |(at, step): &mut PlacedStep| Some((at.clone(), step.take_condition()?));
+        self.conditions.extend(self.actions.iter_mut().filter_map(placed));
         let client = self.once.connect(options.connect()).await?;
         // The parts are in the order in which the actions first name them, and then the conditions.
         let mut addresses = Vec::new();
@@ -227,6 +238,11 @@ fn action(text: &str) -> Result<Step, String> {
             ["add", key, delta] => empty.add(key.to_owned(), delta.parse().ok()?),
             ["max", key, value] => empty.max(key.to_owned(), value.parse().ok()?),
             ["del-prefix", prefix] => empty.delete_prefix(prefix.to_owned()),
+            ["enqueue", queue, rest] => {
+                let (delay, payload) = rest.split_once(' ').unwrap_or((rest, ""));
+                empty.enqueue(queue, payload.to_owned(), humantime::parse_duration(delay).ok()?)
+            }
+            ["ack", key] => empty.acknowledge(key.to_owned()),
             ["get", key] => empty.get(key.to_owned()),
             _ => return None,
         })

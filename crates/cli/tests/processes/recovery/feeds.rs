@@ -53,7 +53,7 @@ impl Told {
 
 impl TestCluster {
     /// A client whose token has these flags.
-    async fn client_with(&self, flags: &str) -> Client {
+    pub(super) async fn client_with(&self, flags: &str) -> Client {
         let (client, token) = (self.client().await, self.run(&format!("token create {flags}")));
         client.set_token(token["secret"].as_str().unwrap()).unwrap();
         client

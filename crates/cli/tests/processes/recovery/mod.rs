@@ -30,6 +30,7 @@ mod retire;
 mod rewind;
 mod salvages;
 mod schedule;
+mod timers;
 mod whole;
 
 use std::io;

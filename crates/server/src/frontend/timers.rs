@@ -1,0 +1,105 @@
+//! Turns the action that sets a [timer](edgeward_store::timers) into a put, and a worker's call into a poll.
+
+use bytes::Bytes;
+use edgeward_api::action::{Enqueue, Kind, Put};
+use edgeward_api::call::Request;
+use edgeward_api::{self as api, Action, Error, Reason};
+use edgeward_node::feed::{MAX_QUEUES, MAX_TIMERS_LENT, Take, Taken};
+use edgeward_node::{Catalog, edition};
+use edgeward_store::timers::{self, MAX_DELAY_MS, MAX_PAYLOAD_BYTES};
+use edgeward_store::{Level, Rejection, RequestId};
+
+use super::{answers, requests};
+
+const DEFAULT_LIMIT: u32 = 64;
+
+/// A timer's key comes from the request's ID, so that a retry through any node is the same write.
+#[inline]
+pub(super) fn lower(
+    request: &mut Request,
+    now_ms: impl FnOnce() -> u64,
+    catalog: &Catalog,
+) -> Result<(), Error> {
+    let sets = |all: &[Action]| all.iter().any(|it| matches!(it.kind, Some(Kind::Enqueue(_))));
+    let (id, parts) = match request {
+        Request::Transact(it) if sets(&it.actions) => {
+            (&mut it.request_id, vec![(&it.keyspace, &mut it.actions)])
+        }
+        Request::IssuePartition(it) if sets(&it.actions) => {
+            (&mut it.request_id, vec![(&it.keyspace, &mut it.actions)])
+        }
+        Request::Trade(it) if it.parts.iter().any(|it| sets(&it.actions)) => (
+            &mut it.request_id,
+            it.parts.iter_mut().map(|it| (&it.keyspace, &mut it.actions)).collect(),
+        ),
+        _ => return Ok(()),
+    };
+    if id.is_empty() {
+        let published = parts.iter().map(|it| catalog.published_ms(&catalog.resolve(it.0)));
+        let time_ms = edition::time_for_id(published.max().unwrap_or(0), now_ms());
+        *id = api::RequestId::at(time_ms, rand::random()).to_bytes();
+    }
+    let id = RequestId(api::RequestId::parse(id)?.0);
+    for (place, action) in parts.into_iter().flat_map(|it| it.1.iter_mut().enumerate()) {
+        if let Some(Kind::Enqueue(it)) = &action.kind {
+            action.kind = Some(Kind::Put(put(it, (id, place), catalog)?));
+        }
+    }
+    Ok(())
+}
+
+fn put(it: &Enqueue, origin: (RequestId, usize), catalog: &Catalog) -> Result<Put, Error> {
+    check_queue(&it.queue, catalog)?;
+    if it.payload.len() > MAX_PAYLOAD_BYTES {
+        let (size, limit) = (it.payload.len() as u64, MAX_PAYLOAD_BYTES as u64);
+        return Err(answers::rejection(&Rejection::ValueTooLarge { size, limit }));
+    }
+    if it.delay_ms > MAX_DELAY_MS {
+        return Err(Error::new(Reason::Malformed, "a timer's delay is ten years at most"));
+    }
+    Ok(Put {
+        key: timers::key(&it.queue, it.delay_ms, origin),
+        value: it.payload.clone(),
+        ttl_ms: None,
+    })
+}
+
+fn check_queue(name: &str, catalog: &Catalog) -> Result<(), Error> {
+    if catalog.level < Level::FOURTH {
+        return Err(Error::new(
+            Reason::UnsafeChange,
+            "timers need level 4: see `edgeward cluster finalize`",
+        ));
+    }
+    let message = "a queue's name, such as \"crafting\", is a lower-case letter and then up to 63 more, digits, dashes or underscores";
+    requests::check_keyspace_name(name).map_err(|_| Error::new(Reason::BadName, message))
+}
+
+pub(super) fn take(call: &api::FeedRequest, catalog: &Catalog) -> Result<Take, Error> {
+    check_queue(&call.queue, catalog)?;
+    let malformed = |message: &str| Err(Error::new(Reason::Malformed, message));
+    let loan = match (&call.receipt[..], call.receipt[..].try_into()) {
+        _ if !call.group.is_empty() => return malformed("name a group or a queue, and not both"),
+        _ if call.limit as usize > MAX_TIMERS_LENT => {
+            return malformed(&format!("an answer has {MAX_TIMERS_LENT} timers at most"));
+        }
+        ([], _) => 0,
+        (_, Ok(bytes)) => u64::from_le_bytes(bytes),
+        (_, Err(_)) => return malformed("that is no queue's receipt"),
+    };
+    let limit = if call.limit == 0 { DEFAULT_LIMIT } else { call.limit };
+    Ok(Take { queue: call.queue.clone(), limit, loan })
+}
+
+/// The receipt and the timers of a node's answer.
+pub(super) fn given(taken: Taken) -> Result<(Bytes, Vec<api::Timer>), Error> {
+    if taken.is_refused {
+        let message = format!("at most {MAX_QUEUES} queues of a keyspace can have workers at once");
+        return Err(Error::new(Reason::Malformed, message));
+    }
+    let timers = taken.timers.into_iter().map(|(partition, item, attempt)| {
+        let due_ms = timers::due_ms(&item.key).unwrap_or(0);
+        api::Timer { partition, key: item.key, payload: item.value, due_ms, attempt }
+    });
+    Ok((Bytes::copy_from_slice(&taken.loan.to_le_bytes()), timers.collect()))
+}

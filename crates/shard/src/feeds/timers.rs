@@ -1,0 +1,107 @@
+//! Knows which of the partitions that this node leads have [timers](edgeward_store::timers), and which queues have workers.
+//!
+//! **The rule: a led partition that has a timer is among the holders, and each queue that has workers looks at a holder
+//! again by the time that any of its timers can be lent.** With no workers nothing is looked at. Nothing here must last.
+
+use std::collections::BTreeMap;
+
+use edgeward_cluster::View;
+use edgeward_partition::RequestKey;
+use edgeward_paxos::PartitionId;
+use edgeward_schema::Descriptor;
+use edgeward_schema::feed::{MAX_QUEUES, Poll, Taken};
+
+use super::queue::{Holders, Queue, answer};
+use crate::partitions::Partitions;
+use crate::traffic::Traffic;
+
+#[derive(Default)]
+pub(crate) struct Timers {
+    editions: BTreeMap<Box<str>, Edition>,
+}
+
+#[derive(Default)]
+struct Edition {
+    holders: Holders,
+    queues: BTreeMap<String, Queue>,
+}
+
+impl Timers {
+    /// See [`edgeward_partition::Effect::Timers`].
+    pub(crate) fn on_news(
+        &mut self,
+        id: PartitionId,
+        has_any: Option<bool>,
+        partitions: &Partitions,
+    ) {
+        let partition = partitions.table().get(id).filter(|_| has_any != Some(false));
+        let Some(partition) = partition else {
+            for Edition { holders, queues } in self.editions.values_mut() {
+                holders.remove(&id);
+                queues.values_mut().for_each(|it| it.forget(id));
+            }
+            return;
+        };
+        let name = Descriptor::of(partition.replica().acceptor().intents().floor()).keyspace;
+        let edition = self.edition(name);
+        edition.holders.insert(id);
+        edition.queues.values_mut().for_each(|it| it.offer(id, has_any.is_some()));
+    }
+
+    /// A worker's request has reached the node that it is for.
+    pub(crate) fn on_poll(
+        &mut self,
+        key: RequestKey,
+        (edition, poll): (&str, Poll),
+        traffic: &mut Traffic,
+        view: View,
+    ) {
+        let (Edition { holders, queues }, take) =
+            (self.edition(edition), poll.take.expect("it is a worker's"));
+        if queues.len() == MAX_QUEUES && !queues.contains_key(&take.queue) {
+            let unused =
+                queues.iter().filter_map(|(name, it)| Some((it.unused_since()?, name))).min();
+            let Some(name) = unused.map(|it| it.1.clone()) else {
+                return answer(key, Taken { is_refused: true, ..Taken::default() }, traffic, view);
+            };
+            queues.remove(&name);
+        }
+        let queue =
+            queues.entry(take.queue.clone()).or_insert_with(|| Queue::new(&take.queue, holders));
+        queue.on_poll((key, poll.consumer, poll.lease_ms), &take, traffic, view);
+    }
+
+    /// Some pages are at hand only now.
+    pub(super) fn on_pages_read(
+        &mut self,
+        id: PartitionId,
+        partitions: &mut Partitions,
+        traffic: &mut Traffic,
+        view: View,
+    ) {
+        for Edition { holders, queues } in self.editions.values_mut() {
+            queues
+                .values_mut()
+                .for_each(|it| it.on_pages_read(id, holders, partitions, traffic, view));
+        }
+    }
+
+    pub(super) fn on_tick(
+        &mut self,
+        partitions: &mut Partitions,
+        traffic: &mut Traffic,
+        view: View,
+    ) {
+        self.editions.retain(|_, Edition { holders, queues }| {
+            queues.retain(|_, it| it.on_tick(holders, partitions, traffic, view));
+            !holders.is_empty() || !queues.is_empty()
+        });
+    }
+
+    fn edition(&mut self, name: &str) -> &mut Edition {
+        if !self.editions.contains_key(name) {
+            self.editions.insert(name.into(), Edition::default());
+        }
+        self.editions.get_mut(name).expect("it was just added")
+    }
+}

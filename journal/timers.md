@@ -1,0 +1,27 @@
+# Timers
+
+## The problem
+
+Nothing happened unless a server was already watching. A worker that came 2 s late missed 20 of 20 expiries that stood for crafting timers.
+A game needs a message that is set with a transaction, waits for a worker, and is acknowledged together with its reward.
+
+## The options
+
+Only the last was built, so the others have no numbers.
+
+| option | verdict |
+|---|---|
+| An expiring key, and a feed's group | Workers would read every change of the keyspace, which costs a write 5 to 10% more. A group has one position in a partition, so one failed message would hold up the rest, and no transaction can move it |
+| Expiry renames a waiting key to a due one | It reuses expiry's wake-ups, but writes a second key that a trade may hold. It also costs a commit for each timer, and one for each lease |
+| A queue beside the keys, with commands of its own | Holds, backups, restores, rewinds, exports and erasure would each have to learn of it |
+| **A key with its time in its name** | Built. No log entry and no stored form has changed |
+
+The node that is asked turns `enqueue` into a put. The key must be the same in every attempt, so its time comes from the request ID, as a match's lifetime does.
+A caller whose clock is behind therefore gets a short delay. An acknowledgement is a condition and a delete, so it works in trades too.
+
+Workers use the feed's call, and so its routing, its SDK code and its receipts. Leases are in the leader's memory, since losing one only causes a repeat.
+
+A new leader must find its partitions' timers. A bit in the head would be wrong if a leader that has yet to hear of level 4 took the put.
+So it looks at the keys. If that needs a page, the partition is only listed, and is read once its keyspace has a worker.
+
+## What it costs
