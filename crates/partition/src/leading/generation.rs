@@ -283,7 +283,9 @@ impl Generation {
     pub(super) fn resolve_doubt(&mut self, core: &mut Core, env: &mut Env) {
         let (view, now) = (env.view(), env.now());
         let fence = self.fence(core, view);
-        self.is_born_short = self.is_born_short && is_short(core, view);
+        // As for a successor, that ends with the first slot. A match can end unwritten, and its feed must be told.
+        self.is_born_short =
+            self.is_born_short && core.log().commit() == Slot(0) && is_short(core, view);
         if fence.is_none() && self.wants_floor(view) && core.leader().has_stopped_collecting() {
             core.replica_mut().resume_collecting(env.outbox());
             core.take_output(false, env);
