@@ -25,3 +25,19 @@ A new leader must find its partitions' timers. A bit in the head would be wrong 
 So it looks at the keys. If that needs a page, the partition is only listed, and is read once its keyspace has a worker.
 
 ## What it costs
+
+`edgeward demo --players 0` and `go -C sdk/go run ./internal/timerload`, on 12 cores, built without LTO. One client in Paris sets 1,000 timers a second, with a delay of 3 s, in 2,000
+partitions of which a few are busy. All begin at one node. Each row is one run, and every timer was paid once.
+
+| | late at p50, ms | p99 | most | repeats |
+|---|--:|--:|--:|--:|
+| calm | 11 | 21 | 23 | 0 |
+| 8 KiB each, 500 a second | 12 | 21 | 24 | 0 |
+| 20 moves a second, a quarter of them to Boston | 12 | 107 | 150 | 13 |
+| a follower is killed | 11 | 21 | 23 | 0 |
+| **their leader is killed** | 11 | 5,448 | 7,443 | 1 |
+| beside a million that wait, in 20,000 partitions | 11 | 21 | 22 | 0 |
+| **the same, and their leader is killed** | 13 | 6,673 | 7,481 | 0 |
+
+The calm figures are the node's tick of 20 ms. Setting the million took 2.3 s.
+The zone's three nodes used 100 ms of CPU a second and 206 MB before that, and 105 ms and 253 MB afterwards. From 8 to 16 s after a worker had come, they used 198 ms and 367 MB.
