@@ -169,11 +169,16 @@ func (w *world) do(ctx context.Context, s step) error {
 			w.nodes[id].set(s)
 		}
 	case "close":
+		closed := 0
 		for _, id := range s.Nodes {
 			if n := w.nodes[id]; n.stream != nil {
 				n.stream.broken <- s.Error
 				n.stream = nil
+				closed++
 			}
+		}
+		if closed != cmp.Or(s.Count, len(s.Nodes)) {
+			return fmt.Errorf("%d had a stream", closed)
 		}
 	case "outcome":
 		return w.checkOutcome(s)

@@ -58,7 +58,10 @@ namespace Edgeward.Tests
                     break;
                 case "reply": world.Reply(call, Optional(step["leader"]), step["error"], (int)step["attempt"].Integer, more: step["more"].Boolean); break;
                 case "set": nodes.ForEach(node => node.Set(step)); break;
-                case "close": nodes.FindAll(node => node.IsOpen).ForEach(node => node.Close(step["error"])); break;
+                case "close":
+                    Assert.Equal(Optional(step["count"]) ?? nodes.Count, nodes.LongCount(node => node.IsOpen));
+                    nodes.FindAll(node => node.IsOpen).ForEach(node => node.Close(step["error"]));
+                    break;
                 case "outcome":
                     world.Run(1);
                     foreach (Task task in world.Calls(call)) CheckOutcome(task, step["state"].Text, step["error"], !step["placement"].IsNull);

@@ -25,7 +25,7 @@ interface Steps {
     refuse?: Partial<Failure>;
     down?: number[];
   };
-  close: { nodes: number[]; error?: Failure };
+  close: { nodes: number[]; count?: number; error?: Failure };
   outcome: { call: string; state: string; error?: Failure; placement?: boolean };
   streams: { nodes: number[]; count?: number };
   demand: { nodes: number[]; calls: number };
@@ -61,8 +61,10 @@ const STEPS: { [Name in keyof Steps]: (world: World, step: Steps[Name]) => unkno
       node.say({ pong, down });
     }
   },
-  close(world, { nodes, error }) {
-    for (const { listeners } of nodes.flatMap((id) => world.node(id).connection ?? [])) {
+  close(world, { nodes, count = nodes.length, error }) {
+    const open = nodes.flatMap((id) => world.node(id).connection ?? []);
+    assert.equal(open.length, count);
+    for (const { listeners } of open) {
       if (error) listeners.onMessage(encode("ReplyBatch", { error }));
       else listeners.onClose("it was reset");
     }

@@ -72,6 +72,7 @@ enum Step {
     Set(Settings),
     Close {
         nodes: Vec<u32>,
+        count: Option<usize>,
         error: Option<Failure>,
     },
     Outcome {
@@ -191,11 +192,11 @@ fn run_step(world: &mut World, step: &Step) -> Result<()> {
             world.reply_with(call, *attempt, &Reply { response, more: *more, ..Reply::default() });
         }
         Step::Set(settings) => set(world, settings),
-        Step::Close { nodes, error } => {
+        Step::Close { nodes, count, error } => {
             let why = error.as_ref().and_then(Failure::error);
             let why = why.unwrap_or_else(|| Error::new(Reason::Unreachable, "reset"));
             let open = Vec::from_iter(nodes.iter().filter_map(|it| world.node(*it).stream.take()));
-            ensure!(!open.is_empty(), "none has a stream");
+            ensure!(open.len() == count.unwrap_or(nodes.len()), "{} had a stream", open.len());
             for id in open {
                 world.dispatcher.handle_closed(world.now, id, why.clone());
             }
