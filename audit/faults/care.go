@@ -191,8 +191,10 @@ func (d *Director) otherRelease() {
 	d.Verdict.Require(check.WrongDisks, refused && !heard, "n%d ran another release (refusals counted: %v, taken for up: %v)", id, refused, heard)
 	stop()
 	odd.Wait()
-	// The disk that it made must open. It is a new one, so it is refilled, and then it is needed.
+	// The disk that it made must open once it is tied. It is a new one, so it is refilled, and then it is needed.
 	cluster.Copy(folder, d.Cluster.Data(id))
+	_, err := d.Cluster.Command("disk", "tie", "--data", d.Cluster.Data(id))
+	check.Done(d.Verdict, check.WrongDisks, err)
 	if d.disks.Harm(id); !d.mend() {
 		return
 	}

@@ -46,7 +46,9 @@ func (d *Director) keyspaceDrop() {
 	}
 	for _, node := range d.Load.Nodes {
 		attempt := node.Unary(d.putIn(keyspace, names[0], "late"))
-		d.Verdict.Require(check.Drops, attempt.NotApplied(), "after the drop: %v", attempt)
+		// Under the caller's own ID the fate is unknown, since an earlier attempt may have come before the drop.
+		refused := attempt.Failed(pb.Reason_REASON_NO_SUCH_KEYSPACE) || attempt.NotApplied()
+		d.Verdict.Require(check.Drops, refused, "after the drop: %v", attempt)
 	}
 
 	if !create(0) {
