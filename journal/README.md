@@ -35,6 +35,7 @@ Older entries use older words. [The usual names](usual-names.md) lists what each
 - [The receiver grants all snapshots](granted-snapshots.md), and a refill is written once: why a lost zone failed the others' requests. It overturns the exceptions for urgent ones.
 - [Nothing at once for a partition that nobody uses](idle-partitions.md): a wave of elections, witnesses that stay, and requests that went astray.
 - [What a lost zone costs after its first second](after-the-first-second.md): refills that held themselves up, neighbours that tell clients of a dead node, and an alarm that must last.
+- [An outage's refills are spaced out](spaced-refills.md): the grant minds the disk, and nothing minded the threads.
 - [A census by cohort, and repairs that copy last](cohort-repairs.md): what a lost disk costs, and why its messages are not sent in bulk.
 - [Failing over by cohort](cohorts.md): one pre-vote and one Prepare for thousands, and no election for a partition that nobody is using. It replaces most of the entry above.
 - [More survivors](more-survivors.md): spreading the second zone's copies doubled the p99 of `peak`, and lost.

@@ -19,3 +19,4 @@ These designs were built, and are not in the product. Their commits are in main'
 | `730dfc6e` | Probes and switches for [a full node's turns](a-stadium.md) | They are for measuring |
 | `86351d80`, `30644f6d` | [An encoder with fewer copies, and rarer collection of garbage](cheaper-writes.md) | The first gained nothing, and the second fails a test of the storage |
 | `3caf48c4`, `2320fec8` | [Shorter quanta in an outage](after-the-first-second.md), and probes | They gained nothing in the city |
+| `6c0ca8c6` | Switches for [an outage's refills, quanta and windows](spaced-refills.md) | They are for measuring |

@@ -41,6 +41,9 @@ const MAX_FOR_RELIEF: u32 = 256;
 /// alarm may undo it. None at all would leave a pin undone for as long as the overload lasts.
 const SHORT_OF_CPU_SPACING: Duration = ms(500);
 
+/// An outage's refills take at most this long for each receiver, if only their spacing holds them up.
+const REFILLS_WITHIN: Duration = ms(15_000);
+
 /// The passes of a census that only count are at least this far apart.
 const LAZY_GAP: Duration = ms(500);
 /// The same while the node holds its clients back.
@@ -95,10 +98,15 @@ impl Allowance {
         self.pressure.routine_limit.news_spacing()
     }
 
-    /// Whether to send snapshots that nobody waits for. They leave the thread to a lost zone's elections,
+    /// The time between two pieces of snapshots that nobody waits for, on a node with so many `leaders`. The grant
+    /// minds only the receiver's disk, and an outage's thousands of small ones would fill the threads at both ends.
+    ///
+    /// `None` if they must wait. They leave the thread to a lost zone's elections,
     /// but only to those: on a busy node the refills' own messages make one storm after another.
-    pub(crate) fn may_refill(&self) -> bool {
-        self.pressure.storm < Storm::Breaking || !self.pressure.is_outage_new
+    pub(crate) fn refill_spacing(&self, leaders: u32) -> Option<Duration> {
+        let Pressure { storm, is_outage, is_outage_new, routine_limit, .. } = self.pressure;
+        let most = if is_outage { REFILLS_WITHIN / leaders.max(1) } else { Duration::ZERO };
+        (storm < Storm::Breaking || !is_outage_new).then(|| routine_limit.piece_spacing().min(most))
     }
 
     /// Whether long syncs are the disk's own doing. As an outage begins they are its elections', which calls would slow.
@@ -211,9 +219,22 @@ mod tests {
     fn refills_wait_only_for_the_storm_with_which_an_outage_begins() {
         let may_refill = |storm, is_outage_new| {
             let pressure = Pressure { storm, is_outage: true, is_outage_new, ..<_>::default() };
-            Allowance { pressure, holds_moves: false }.may_refill()
+            Allowance { pressure, holds_moves: false }.refill_spacing(0).is_some()
         };
         assert!(!may_refill(Storm::Breaking, true));
         assert!(may_refill(Storm::Fading, true) && may_refill(Storm::Breaking, false));
+    }
+
+    #[test]
+    fn an_outages_refills_give_way_to_clients_but_still_end() {
+        let spacing_us = |(is_outage, window, leaders)| {
+            let mut pressure = Pressure { is_outage, ..<_>::default() };
+            pressure.routine_limit.on_tick(window, 5000.0);
+            let spacing = Allowance { pressure, holds_moves: false }.refill_spacing(leaders);
+            spacing.expect("there is no storm").as_micros()
+        };
+        let by_delay = [4000, 2000, 128].map(|window| spacing_us((true, window, 1000)));
+        assert_eq!(by_delay, [1000, 4000, 8000]);
+        assert_eq!([(true, 128, 150_000), (false, 128, 4000)].map(spacing_us), [100, 0]);
     }
 }

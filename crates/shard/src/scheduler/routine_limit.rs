@@ -28,6 +28,9 @@ const REPAIRS_PER_ROUTINE: u32 = 4;
 /// At the least limit. At the most, 1,600 partitions have a turn each second.
 const LONGEST_NEWS_SPACING: Duration = ms(20);
 
+/// At the most limit, and from an eighth of it down.
+const PIECE_SPACINGS: RangeInclusive<Duration> = ms(1)..=ms(8);
+
 /// Routine handoffs start while fewer than this many are under way.
 #[derive(Clone, Copy)]
 pub(super) struct RoutineLimit(f32);
@@ -61,6 +64,12 @@ impl RoutineLimit {
     /// The time between two partitions' routine turns.
     pub(super) fn news_spacing(&self) -> Duration {
         LONGEST_NEWS_SPACING.mul_f32(LIMITS.start() / self.0)
+    }
+
+    /// The time between two pieces of an outage's refills.
+    pub(super) fn piece_spacing(&self) -> Duration {
+        let (least, most) = PIECE_SPACINGS.into_inner();
+        most.min(least * *LIMITS.end() as u32 / self.get())
     }
 
     /// `rate` is the requests a second that the node has lately served.
