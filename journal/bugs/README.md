@@ -343,6 +343,7 @@ Checks that were wrong, too kind, or dependent on timing.
 - [A trade's result had versions that no holder gave](versions-that-no-holder-gave.md)
 - [Two calls were called refused by nodes that could not know](refused-though-it-may-have-applied.md)
 - [A trade that only read starved](a-starved-view.md)
+- [A hold outlived its coordinator on a partition that kept moving](a-hold-that-kept-moving.md)
 - [What is still open in trades](what-trades-cannot-do.md)
 - [Go put a very far expiry in the past](go-far-expiry.md).
 - [C# kept sending a trade that no node could read](csharp-huge-trade.md).

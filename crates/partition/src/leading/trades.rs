@@ -1,6 +1,9 @@
 //! Requests that wait for a trade's hold, and the holds and decisions whose coordinators seem to have gone.
 //!
 //! None of this must last, and its times decide only when to act: another leader starts afresh from the state.
+//!
+//! **What is unsettled at two reviews in a row is taken out of its coordinator's hands.** A leader also reviews as it
+//! begins and as it ends, or a partition that kept moving would keep its holds for ever.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -16,7 +19,6 @@ use crate::effect::{Effect, RequestKey};
 use crate::env::Env;
 use crate::residency;
 
-/// What is unsettled at two reviews in a row is taken out of its coordinator's hands.
 const REVIEW_EVERY: Duration = ms(1000);
 /// Overlapping holds could keep a scan waiting for ever. After this long, no more are taken in its way until it is served.
 const STARVED_AFTER: Duration = ms(250);
@@ -38,6 +40,16 @@ struct Open {
 }
 
 impl Open {
+    fn review(&mut self, state: &State, core: &Core, env: &mut Env) {
+        self.stuck.clear();
+        for (attempt, it) in state.unsettled().filter(|(it, _)| self.suspects.contains(it)) {
+            let leftover = leftover(attempt, &it, core.descriptor().address());
+            self.stuck.insert(attempt);
+            env.push(Effect::Settle(Box::new(leftover)));
+        }
+        self.suspects = state.unsettled().map(|(attempt, _)| attempt).collect();
+    }
+
     /// Whether a preparation may go on to take its hold, or to wait for it.
     fn admit(
         &mut self,
@@ -136,24 +148,28 @@ impl Trades {
         env.wake(env.now() + REVIEW_EVERY);
         residency::load_head(core, env);
         let Some(state) = core.content().cached() else { return };
-        (open.review_at, open.stuck) = (env.now() + REVIEW_EVERY, BTreeSet::new());
-        for (attempt, it) in state.unsettled().filter(|(it, _)| open.suspects.contains(it)) {
-            let leftover = leftover(attempt, &it, core.descriptor().address());
-            open.stuck.insert(attempt);
-            env.push(Effect::Settle(Box::new(leftover)));
-        }
+        open.review_at = env.now() + REVIEW_EVERY;
+        open.review(state, core, env);
         for &(key, _) in &open.waiting {
             let is_stuck =
                 env.shard().request(key).is_some_and(|it| open.is_stuck(&it.operation, state));
             env.push(Effect::HeldUp { key, is_stuck });
         }
         open.lines.on_review();
-        open.suspects = state.unsettled().map(|(attempt, _)| attempt).collect();
         self.follow(state, env);
     }
 
-    pub(super) fn end(self, env: &mut Env) {
-        let Some(open) = self.0 else { return };
+    /// Looks at the state that earlier leaders have left.
+    pub(super) fn inherit(&mut self, core: &Core, env: &mut Env) {
+        self.on_change(core, env);
+        if let (Some(open), Some(state)) = (&mut self.0, core.content().cached()) {
+            open.review(state, core, env);
+        }
+    }
+
+    pub(super) fn end(self, core: &Core, env: &mut Env) {
+        let Some(mut open) = self.0 else { return };
+        core.content().cached().inspect(|state| open.review(state, core, env));
         env.reroute(open.waiting.into_iter().map(|(key, _)| key));
         open.lines.end(env);
     }

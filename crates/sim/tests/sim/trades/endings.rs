@@ -306,3 +306,33 @@ fn an_actions_error_and_the_conditions_are_of_one_moment() -> Result<(), Violati
     }
     market.check_retires(&bob)
 }
+
+/// No leader of the two partitions lasts from one review to the next.
+#[test]
+fn a_dead_coordinators_trade_ends_although_its_partitions_never_stop_moving()
+-> Result<(), Violation> {
+    for is_decided in [false, true] {
+        let mut market = Market::open()?;
+        let (ada, bob, payment) = (market.ada.clone(), market.bob.clone(), market.payment(1));
+        let (last, zone) = if is_decided { (&ada, 0) } else { (&bob, 1) };
+        market.ask_until_logged(payment.clone(), last, zone)?;
+        market.cluster.inflict(Harm::Kill.on(COORDINATOR));
+        let mut retry = None;
+        for turn in 1..=12 {
+            for (zone, at) in [(0, &ada), (1, &bob)] {
+                let site = format!("z{zone}-s{}", turn % 3);
+                let moving = Operation::Move { site, id: None };
+                market.cluster.ask_as(None, NodeId(3 * zone), at, moving)?.expect("it is whole");
+            }
+            market.cluster.wait(300)?;
+            retry = retry.or_else(|| {
+                (turn == 9)
+                    .then(|| market.cluster.begin_asking(None, NodeId(7), &ada, payment.clone()))
+            });
+        }
+        let answer = retry.and_then(|it| market.cluster.answer_to(it));
+        assert!(matches!(answer, Some(Ok(Answer::Written(_)))), "{is_decided}: {answer:?}");
+        assert_eq!(market.paid()?, 1);
+    }
+    Ok(())
+}
