@@ -26,6 +26,20 @@ unless the node recovers first. [Flow control](../../docs/internals/flow-control
 
 **What no fix can do.** A process that is not scheduled cannot answer. A call that reaches a node just before the node stops running for longer than the call has left still ends by its SDK's own deadline, with the fate `unknown`.
 
+## Calls that were read too late to commit
+
+The long dip still left up to 298 calls unanswered, in 8 of 24 seeds. They had left their clients in its first 220 ms, on credit from before it. One node's turns then ended at 63, 487, 1,354, 3,439 and 5,312 ms.
+It read 572 of them in the fourth, with 1.6 s left each, and began to replicate them. That made the fifth so long that their timeouts left after the clients' deadline of 5 s.
+
+| change | seeds of 24 with calls unanswered |
+|---|--:|
+| none | 8 |
+| time a request out earlier, by the node's margin | 6 |
+| the same, by twice the tick's lateness | 5 |
+| **after two pauses in a row, refuse a read or write that has under twice the last one left** | 1, with 7 calls |
+
+An early timeout comes after the work has been begun, which is what makes the turns long. A refusal also tells the client that nothing was applied. The last seed is not traced.
+
 ## Late answers in the audit
 
 On busy cores the audit saw a few answers 1 to 1.8 s after their timeouts, and once a call of the TypeScript SDK that ended 1.3 s late. To trace them we ran the audit, its nine nodes and that SDK on one core beside four busy loops.

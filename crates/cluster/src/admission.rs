@@ -55,6 +55,14 @@ pub fn admits(rank: Rank, view: View) -> bool {
     rank >= Rank::Awaited || supply(view) == Supply::Enough
 }
 
+/// Whether a client's commit could be answered within `timeout_ms`. On a starved node its votes come in the next turn at
+/// the earliest, and its answer leaves as that ends. One that is begun in vain makes those turns longer still.
+#[inline]
+pub fn has_time_to_commit(timeout_ms: u32, view: View) -> bool {
+    let pause = view.peers().own_pauses().repeated_pause(view.now());
+    pause.is_none_or(|it| ms(timeout_ms.into()) > it * 2)
+}
+
 /// The least time from one turn to the next, unless work is left.
 pub fn turn_spacing(view: View) -> Option<Duration> {
     (supply(view) == Supply::Shared).then_some(SHARED_TURN_SPACING)

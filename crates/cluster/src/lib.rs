@@ -53,7 +53,9 @@ pub mod timeouts;
 mod view;
 mod watermarks;
 
-pub use admission::{Rank, Supply, Tactics, admits, lacks_cpu_to_repair, supply, turn_spacing};
+pub use admission::{
+    Rank, Supply, Tactics, admits, has_time_to_commit, lacks_cpu_to_repair, supply, turn_spacing,
+};
 pub use agreed_time::{AgreedTime, LONGEST_TIME_STEP_MS};
 pub use cluster::Cluster;
 pub use edgeward_paxos::Standing;

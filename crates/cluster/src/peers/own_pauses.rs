@@ -55,6 +55,12 @@ impl OwnPauses {
         self.margin.shows_cpu_shortage(now)
     }
 
+    /// How long it has stood still before the turn that is beginning, if it did so before the last one too.
+    #[inline]
+    pub(crate) fn repeated_pause(&self, now: Instant) -> Option<Duration> {
+        (self.turn_at < self.judge_from).then(|| now - self.turn_at)
+    }
+
     /// Whether it had a core during its late turns, so that nothing but its own work made them late.
     pub(crate) fn were_own_work(&self) -> bool {
         self.late_turns.were_own_work()

@@ -1,6 +1,6 @@
 //! Decides whether a shard has room for a request, or for a peer's message.
 
-use edgeward_cluster::{Rank, View, admits};
+use edgeward_cluster::{Rank, View, admits, has_time_to_commit};
 use edgeward_partition::{Input, Partition};
 use edgeward_schema::issued::IssuedName;
 use edgeward_schema::{Failure, Health, Operation, Request, SnapshotStep};
@@ -34,6 +34,17 @@ pub(super) fn refusal(
     let max_bytes = view.settings().memory.requests();
     let has_room = requests.has_room(max_bytes) && requests.has_share_for(request, max_bytes);
     (!has_room).then_some(Failure::Overloaded)
+}
+
+/// A client hears at once that its request would only time out. By then it might have stopped listening.
+#[inline]
+pub(super) fn refusal_for_time(request: &Request, view: View) -> Option<Failure> {
+    let is_in_vain = !has_time_to_commit(request.timeout_ms, view)
+        && matches!(
+            request.operation,
+            Operation::Read(_) | Operation::Write { .. } | Operation::Trade(_)
+        );
+    is_in_vain.then_some(Failure::Overloaded)
 }
 
 /// Clients keep their ration. A watch is let in beyond that. Its step waits for seconds and asks no follower, whereas one that is

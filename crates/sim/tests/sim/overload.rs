@@ -172,6 +172,15 @@ fn a_long_dip_leaves_no_request_unanswered() {
     long_dip().passes();
 }
 
+/// In these a node reads hundreds of calls in its second long turn. Begun, they would double the length of its next.
+#[test]
+fn nor_does_one_in_which_calls_are_read_too_late_to_commit() {
+    for seed in [2, 11] {
+        let Story(story, limits) = long_dip();
+        Story(Overload { seed, ..story }, limits).passes();
+    }
+}
+
 /// The nodes then seem well whenever their clients hold calls back, and their idle peers always do.
 #[test]
 fn nor_does_a_milder_dip_that_lasts_longer() {
