@@ -66,6 +66,7 @@ impl Usage {
     /// Acts on an effect that changes a sum, and gives any other back.
     #[inline]
     pub(super) fn apply(&mut self, effect: Effect, view: View) -> Option<Effect> {
+        match &effect { Effect::BecameLeader => crate::probe::add("won", 1), Effect::Placed(rule, _) => crate::probe::add(["Rdisk", "Rmove", "Rfollow", "Rdrain", "Rrelieve", "Rpin", "Rrepair", "Rshed", "Rpack", "Rcopyset", "Rfill", "R11", "R12", "R13"][*rule as usize], 1), _ => {} }
         match effect {
             Effect::BecameLeader => self.leading += 1,
             Effect::SteppedDown => (self.leading, self.swept.is_stale) = (self.leading - 1, true),

@@ -111,6 +111,7 @@ impl Allowance {
         self.pressure.lateness.is_none() && !self.is_scarce()
     }
 
+    pub(crate) fn refill_spacing(&self) -> u64 { u64::from(crate::probe::sw("rs", 0) * 64 / self.pressure.routine_limit.get().max(crate::probe::sw("rl", 8))) }
     pub(crate) fn may_scrub(&self) -> bool {
         self.pressure.lateness.is_none()
     }
@@ -170,6 +171,9 @@ impl Allowance {
         match left {
             Left::Work(Rank::Endangered) if is_on_time && !frees_room => {
                 (elsewhere / REFILL_DIVISOR).clamp(LEAST_FOR_REFILL, *QUANTUM.end())
+            }
+            Left::Work(Rank::Routine) | Left::Due if is_on_time && !frees_room && crate::probe::sw("div", 1) > 1 => {
+                (elsewhere / crate::probe::sw("div", 8)).clamp(LEAST_FOR_REFILL, self.longest_quantum(class, left))
             }
             _ => elsewhere.clamp(*QUANTUM.start(), self.longest_quantum(class, left)),
         }

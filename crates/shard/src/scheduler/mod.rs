@@ -103,6 +103,8 @@ impl Scheduler {
                     break;
                 }
             }
+            now = if crate::probe::is_on() { stopwatch() } else { now };
+            crate::probe::add(["bl", "sw", "ti", "pl", "sn", "cp", "ev", "sc", "el"][class as usize], (now - began).as_micros() as u64);
         }
         self.behind_since = is_behind.then_some(now);
     }

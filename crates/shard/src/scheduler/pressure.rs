@@ -124,6 +124,7 @@ impl Gauge {
             || self.outages.shifts_load(now)
     }
 
+    pub(crate) fn is_outage(&self, view: View) -> bool { self.outages.is_under_way(view) }
     pub(super) fn read(&self, view: View) -> Pressure {
         Pressure {
             supply: supply(view),
