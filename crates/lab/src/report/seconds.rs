@@ -30,6 +30,7 @@ pub(super) fn to_json(summary: &Summary) -> Value {
         let count = |count, unit: f64| Some(tally.sum(count, at..at + 1) / unit);
         let columns = [
             ("local_write_p99_ms", write_p99_ms(at)),
+            ("p50", tally.quantile(Measure::Binned(Series::LocalWrite, at as u16), 0.5).map(|it| it / 1e3)),
             ("longest_sync_ms", longest_sync_ms(summary, at)),
             ("bystander_p99_ms", bystander_p99_ms(at)),
             ("failed_requests_elsewhere", count(Count::FailedElsewhere, 1.0)),
