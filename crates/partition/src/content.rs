@@ -42,8 +42,6 @@ pub(crate) struct Content {
     state: Option<Box<State>>,
     /// The partition's last record in the log.
     through: Lsn,
-    /// Whether anything in the partition has changed since it was saved.
-    is_unsaved: bool,
     head: Head,
     /// Whether the state differs from that head.
     is_changed: bool,
@@ -75,7 +73,7 @@ impl Content {
 
     pub(crate) fn check_invariants(&self) {
         assert!(self.state.is_some() || !self.is_resident, "an evicted state is not resident");
-        assert!(self.is_unsaved || !self.is_changed, "a changed state is due to be saved");
+        assert!(self.is_unsaved() || !self.is_changed, "a changed state is due to be saved");
     }
 
     pub(crate) fn cached(&self) -> Option<&State> {
@@ -133,7 +131,7 @@ impl Content {
     }
 
     pub(crate) fn is_unsaved(&self) -> bool {
-        self.is_unsaved
+        self.marks.has(Mark::Unsaved)
     }
 
     /// Whether the state and all its keys are in memory.
@@ -160,14 +158,14 @@ impl Content {
     }
 
     pub(crate) fn mark_unsaved(&mut self, env: &mut Env) {
-        if !std::mem::replace(&mut self.is_unsaved, true) {
+        if !self.marks.set(Mark::Unsaved, true) {
             env.push(Effect::Unsaved);
         }
     }
 
     /// Returns whether there is anything to save, which the caller must then do.
     pub(crate) fn take_unsaved(&mut self) -> bool {
-        std::mem::take(&mut self.is_unsaved)
+        self.marks.set(Mark::Unsaved, false)
     }
 
     /// Runs `action` on the state, which may read only pages that have been preloaded. `None` means
@@ -295,6 +293,9 @@ impl Content {
     pub(crate) fn finish_applying(&mut self, env: &mut Env) {
         self.account();
         self.is_changed = true;
+        if self.cached().is_some_and(State::has_timer_news) {
+            self.marks.set(Mark::HasTimers, true);
+        }
         self.mark_unsaved(env);
     }
 
@@ -325,6 +326,8 @@ impl Content {
         );
         self.state = head.and_then(|head| open(head, env));
         self.marks.set(Mark::Wrong, head.is_some() && self.state.is_none());
+        let has_timers = self.state.as_mut().and_then(|it| it.take_timer_news(env.disk()).ok()?);
+        self.marks.set(Mark::HasTimers, has_timers.unwrap_or(self.marks.has(Mark::HasTimers)));
         self.is_changed = true;
         self.account();
         old.map(|old| old.page_ids()).unwrap_or_default()

@@ -1,4 +1,4 @@
-//! What is noted about a replica's content. The flags share a byte, since every replica has them.
+//! What is noted about a replica's content. The flags share two bytes, since every replica has them.
 
 #[derive(Clone, Copy)]
 pub(crate) enum Mark {
@@ -18,22 +18,26 @@ pub(crate) enum Mark {
     Salvaged = 64,
     /// The copy is forked only until it is known whether it was given up with its zone.
     MayBeGivenUp = 128,
+    /// Something in the partition has changed since it was saved.
+    Unsaved = 256,
+    /// It has been seen to have a timer, which only a leader lends. A restart forgets that.
+    HasTimers = 512,
 }
 
 #[derive(Clone, Copy, Default)]
-pub(crate) struct Marks(u8);
+pub(crate) struct Marks(u16);
 
 impl Marks {
     #[inline]
     pub(crate) fn has(self, mark: Mark) -> bool {
-        self.0 & mark as u8 != 0
+        self.0 & mark as u16 != 0
     }
 
     /// Returns what the mark was before.
     #[inline]
     pub(crate) fn set(&mut self, mark: Mark, is_set: bool) -> bool {
         let before = self.has(mark);
-        self.0 = if is_set { self.0 | mark as u8 } else { self.0 & !(mark as u8) };
+        self.0 = if is_set { self.0 | mark as u16 } else { self.0 & !(mark as u16) };
         before
     }
 }

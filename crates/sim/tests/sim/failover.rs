@@ -3,9 +3,9 @@
 use std::cell::RefCell;
 use std::rc::Rc;
 
-use edgeward_node::{Answer, Failure, Operation};
+use edgeward_node::{Address, Answer, Failure, Operation};
 use edgeward_sim::{Cluster, Harm, Nodes, Plan, Rare, Violation};
-use edgeward_store::{Action, Transaction, Write};
+use edgeward_store::{Action, RequestId, Transaction, Write, timers};
 use edgeward_topology::{NodeId, Tolerance, ZoneId};
 
 const PARTITIONS: usize = 60;
@@ -78,6 +78,29 @@ fn idle_partitions_share_a_pre_vote_and_are_led_within_ten_seconds() -> Result<(
         assert!(led >= PARTITIONS / 3, "{survivor} leads only {led}");
     }
     assert_eq!(taken_over(&cluster).len(), PARTITIONS);
+    cluster.heal();
+    cluster.finish()
+}
+
+#[test]
+fn an_idle_partition_that_has_a_timer_does_not_wait_for_its_leader() -> Result<(), Violation> {
+    let mut cluster = led_by_one([1, 3, 1], Tolerance::LOCAL)?;
+    let address = Address::new(cluster.address(0).keyspace().clone(), "crafter".into());
+    let key = timers::key("craft", 0, (RequestId(0), 0));
+    let actions = vec![Action::Put { key, value: "sword".into(), ttl_ms: None }];
+    let set =
+        cluster.identify(&Write::Transaction(Transaction { conditions: Vec::new(), actions }));
+    let call = cluster.begin_asking(None, LEADER, &address, set);
+    cluster.wait(60_000)?;
+    assert!(matches!(cluster.answer_to(call), Some(Ok(_))));
+    let leads = |cluster: &Cluster, node| {
+        cluster.node(node).and_then(|it| it.replica(address.id())?.leader()).is_some()
+    };
+    assert!(leads(&cluster, LEADER));
+    cluster.inflict(Harm::PowerCut.on(LEADER));
+    cluster.wait(1000)?;
+    assert!(leads(&cluster, NodeId(1)) || leads(&cluster, NodeId(2)));
+    assert!(taken_over(&cluster).is_empty(), "the others still wait");
     cluster.heal();
     cluster.finish()
 }
