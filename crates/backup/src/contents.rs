@@ -7,12 +7,12 @@ use bytes::Bytes;
 use futures_util::future::ready;
 use futures_util::{Stream, TryStreamExt};
 
-use crate::Target;
 use crate::cut::Name;
 use crate::image::Image;
 use crate::room::Sizes;
 use crate::supply::{About, Supply};
 use crate::transfers::{Ends, Records, end_ms};
+use crate::{Erasures, Target};
 
 /// What one supply has for a target.
 pub(crate) struct Contents<'a, S> {
@@ -27,6 +27,9 @@ pub(crate) struct Contents<'a, S> {
     pub(crate) records: Records,
     pub(crate) ends: Ends,
     pub(crate) sizes: Sizes,
+    erasures: Erasures,
+    /// How many images those have taken, which count as absent.
+    pub(crate) erased: u64,
 }
 
 impl<'a, S: Supply> Contents<'a, S> {
@@ -42,9 +45,15 @@ impl<'a, S: Supply> Contents<'a, S> {
             records,
             ends,
             sizes,
+            erasures: supply.erasures().await?,
+            erased: 0,
         };
         let mut absent = target.partitions.clone();
         let note = |image: Image| {
+            if this.erasures.took(&image.name, image.version) {
+                this.erased += u64::from(target.wants(&image.name));
+                return ready(Ok(()));
+            }
             absent.remove(&image.name);
             this.has_trades |= image.has_trades();
             if target.wants(&image.name) {
@@ -63,14 +72,17 @@ impl<'a, S: Supply> Contents<'a, S> {
         };
         supply.images().try_for_each(note).await?;
         if let Some(name) = absent.first() {
-            bail!("{} has no partition named {}", this.about.name, name.escape_ascii());
+            let but = if this.erased > 0 { ", or it has been erased" } else { "" };
+            bail!("{} has no partition named {}{but}", this.about.name, name.escape_ascii());
         }
         Ok(this)
     }
 
     /// Those that the target wants.
     pub(crate) fn images(&self) -> impl Stream<Item = Result<Image>> {
-        self.supply.images().try_filter(|it| ready(self.target.wants(&it.name)))
+        self.supply.images().try_filter(|it| {
+            ready(self.target.wants(&it.name) && !self.erasures.took(&it.name, it.version))
+        })
     }
 
     /// The one that it had when it was saved.

@@ -63,7 +63,8 @@ pub(crate) async fn restore_in_place<S: Supply>(
     loader.closes_first =
         contents.has_trades && is_at_home && about.keyspace.edition == found.edition;
     load(admin, &loader, &contents).await?;
-    let (keyspaces, tally) = (vec![keyspace.into()], loader.finish());
+    let (keyspaces, tally) =
+        (vec![keyspace.into()], Tally { erased: contents.erased, ..loader.finish() });
     Ok(Restored { keyspaces, tally, others, ..Restored::default() })
 }
 

@@ -9,6 +9,7 @@
 //! `follow` appends a feed to a `trail`, whose records `replay` lays over images: for `roll`, to take lost partitions forward, and for a `rewind` to any moment.
 //! `partners` names the trades that this may cut.
 //! `schedule` keeps a series of backups, `lines` exports JSON lines, and `import` loads them. `sites` places what is loaded. `dropping` removes a keyspace.
+//! `erase` removes a partition, and notes that among the `erasures` that restores heed.
 //! `vanished` finds a partition that has no replica at all, and `forks` the replicas whose writes their partitions have lost.
 //! Nodes keep no state for any of this, so every command can be stopped and run again.
 
@@ -23,6 +24,8 @@ mod dropping;
 mod editions;
 mod ends;
 mod epitaphs;
+mod erase;
+mod erasures;
 mod evidence;
 mod follow;
 mod forks;
@@ -63,6 +66,8 @@ pub use clock::{timestamp, unix_ms};
 pub use damage::Damaged;
 pub use dropping::drop_keyspace;
 pub use editions::{Editions, Publication, Stage, is_unused};
+pub use erase::{Erased, erase};
+pub use erasures::Erasures;
 pub use evidence::{Cause, Copies, Remnant};
 pub use follow::{Recorder, TRAIL_GROUP};
 pub use forks::Forks;

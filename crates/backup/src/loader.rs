@@ -43,6 +43,8 @@ pub struct Tally {
     pub done_before: u64,
     /// The matches that were left out, since their lifetime is over, or since they have finished here.
     pub finished: u64,
+    /// Those that were left out, since they have been erased.
+    pub erased: u64,
     /// Those that are in use, and were left alone.
     pub occupied: Vec<Bytes>,
     /// Those that have made other trades than their images, and were left alone.
@@ -58,6 +60,7 @@ impl Tally {
         self.loaded += other.loaded;
         self.done_before += other.done_before;
         self.finished += other.finished;
+        self.erased += other.erased;
         self.unpinned.extend(other.unpinned);
     }
 }

@@ -99,7 +99,10 @@ pub async fn replace(
     let is_fenced = survey.is_fence_open || survey.cause() == Cause::Zone && has_work;
     let mut names = recovery.give_up(admin, &mut survey, &loader, is_fenced).await?;
     let has_rebuilt = names.iter().any(|name| is_registry(name));
-    let load = async |images| loader.load_all(images).await;
+    let erasures = crate::Erasures::beside(&recovery.holdings.backups).await?;
+    let load = async |images: Vec<Image>| {
+        loader.load_all(images.into_iter().map(|it| erasures.empty_if_erased(it))).await
+    };
     let partners = mend(recovery.holdings, &survey, &names, load).await?;
     let marked: Vec<_> =
         survey.replaced.iter().filter(|name| !is_registry(name)).cloned().collect();

@@ -5,8 +5,8 @@ use bytes::Bytes;
 use edgeward_client::api::Keyspace;
 use futures_util::Stream;
 
-use crate::Backup;
 use crate::image::Image;
+use crate::{Backup, Erasures};
 
 /// The first format whose backups are consistent cuts.
 const FIRST_CUT_FORMAT: u32 = 4;
@@ -17,6 +17,11 @@ pub(crate) trait Supply {
 
     /// Each partition once, and the same ones every time. It ends with an error if any is damaged or lacking.
     fn images(&self) -> impl Stream<Item = Result<Image>>;
+
+    /// What has been erased of its keyspace by now.
+    async fn erasures(&self) -> Result<Erasures> {
+        Ok(Erasures::default())
+    }
 
     /// A line for each trade that a partition is known to have made since its image.
     fn later_trades(&self, _partition: &Bytes) -> &[String] {
@@ -82,5 +87,9 @@ impl Supply for Backup {
 
     fn images(&self) -> impl Stream<Item = Result<Image>> {
         self.read_all()
+    }
+
+    async fn erasures(&self) -> Result<Erasures> {
+        Erasures::beside(&[self]).await
     }
 }

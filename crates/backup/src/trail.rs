@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::clock::unix_ms;
 use crate::replay::copy;
-use crate::{Backup, Manifest, Place};
+use crate::{Backup, Erasures, Manifest, Place};
 
 const SUFFIX: &str = "-followed";
 const LABEL: &str = "recorder.json";
@@ -190,10 +190,16 @@ impl Trail {
         times_ms: Range<u64>,
         progress: impl Fn(u64, u64),
     ) -> Result<Vec<FeedRecord>> {
-        let mut found = BTreeMap::new();
+        let (mut found, mut erasures) = (BTreeMap::new(), Erasures::default());
+        if let Some(root) = self.place.parent() {
+            erasures.add_from(&Erasures::place(&root, self.keyspace(), self.cluster_id())).await?;
+        }
         let keep = |file_ms, it: FeedRecord| {
             let time_ms = if it.time_ms == 0 { file_ms } else { it.time_ms };
-            if it.partition == partition && times_ms.contains(&time_ms) {
+            if it.partition == partition
+                && times_ms.contains(&time_ms)
+                && !erasures.took(partition, it.version)
+            {
                 let is_timeless = matches!(it.event(), Event::Gap | Event::State);
                 let place = (it.version, it.step, is_timeless, it.event, copy(&it.start));
                 // Or it would keep the whole file that it came in.

@@ -184,8 +184,11 @@ impl<'a, S: Supply> Whole<'a, S> {
             image.moment.unsettled.clear();
             delivery.apply(&contents.name_of(&image), image)
         };
-        loader.load_stream(contents.images().map_ok(prepare)).await?;
-        Ok(loader.finish())
+        // Any later erasure finds this edition.
+        let erasures = contents.supply.erasures().await?;
+        let images = contents.images().try_filter(|it| ready(!erasures.took(&it.name, it.version)));
+        loader.load_stream(images.map_ok(prepare)).await?;
+        Ok(Tally { erased: contents.erased, ..loader.finish() })
     }
 
     /// Reads the images again if any item is travelling, to see which destinations can take theirs.

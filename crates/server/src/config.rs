@@ -41,6 +41,8 @@ pub struct Config {
     pub max_connections: u32,
     /// With less room than this on its disk, the node steps aside.
     pub min_free_bytes: u64,
+    /// How often the disk is rid of all that has been deleted.
+    pub purge_period: std::time::Duration,
     /// The hypervisor's VMClock device, which need not exist.
     pub vm_clock: PathBuf,
     /// A file of [`edgeward_link::Rules`]. Without one, no fault can be injected.

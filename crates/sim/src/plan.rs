@@ -240,7 +240,7 @@ impl Plan {
         }
     }
 
-    /// Whether its clients send one request ID with several requests, and choose deciders.
+    /// Whether its clients send one request ID with several requests, choose deciders, and erase.
     pub(crate) fn reuses_ids(&self) -> bool {
         self.seed >= Self::FIRST_SEED_WITH_REUSED_IDS && self.first_level() >= Level::FOURTH
     }

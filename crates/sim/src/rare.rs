@@ -93,6 +93,7 @@ rare! {
     FedTrade: "a consumer was given a part of a trade",
     FedSettings: "a group was told of a new expiry or pin",
     FedAfterRestore: "a group was told of a name in its next edition",
+    FeedErased: "an erasure took changes that a group lacked",
     FeedHadGap: "a group fell behind its budget, and was told so",
     SurvivedTwoPerZone: "partitions committed with two nodes lost in every zone",
     SurvivedTwoZones: "partitions committed with two zones lost, and a node in each other",

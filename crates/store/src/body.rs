@@ -213,6 +213,11 @@ impl Body {
         matches!(*self.0, [DELETE_PARTITION | DROP])
     }
 
+    /// Whether it holds a [`Write::Erase`] that a sealed partition takes.
+    pub fn erases_sealed(&self) -> bool {
+        *self.0 == [ERASE, 1]
+    }
+
     /// Whether it holds a [`Write::Seal`].
     pub fn is_seal(&self) -> bool {
         self.0.first() == Some(&SEAL)
@@ -257,7 +262,8 @@ impl Body {
                 WriteView::DeletePartition
                 | WriteView::ExpirePartition(_)
                 | WriteView::Seal
-                | WriteView::Drop,
+                | WriteView::Drop
+                | WriteView::Erase { .. },
             )
             | Err(_) => false,
         }
@@ -326,6 +332,9 @@ pub(crate) enum WriteView<'a> {
     },
     Seal,
     Drop,
+    Erase {
+        even_if_sealed: bool,
+    },
     /// A transaction that is one put and nothing else. Most are, and these need no lists.
     #[serde(skip)]
     Put(PutView<'a>),
@@ -373,11 +382,16 @@ const DELETE_PARTITION: u8 = 1;
 const TRADE: u8 = 4;
 const SEAL: u8 = 5;
 const DROP: u8 = 6;
+const ERASE: u8 = 7;
 /// Leaves room for all the changes that could ever follow.
 const MAX_RESTORED_VERSION: Version = Version(1 << 62);
 
 pub(crate) fn is_restore(body: &[u8]) -> bool {
     body.first() == Some(&RESTORE)
+}
+
+pub(crate) fn is_erasure(body: &[u8]) -> bool {
+    body.first() == Some(&ERASE)
 }
 
 pub(crate) fn is_taken_closed(body: &[u8]) -> bool {
@@ -468,7 +482,7 @@ impl<'a> WriteView<'a> {
             Self::Trade { part: part @ [TRANSACTION, ..], .. } => _ = Self::parse(part)?,
             Self::Trade { part: [_, ..], .. } => return Err(Rejection::Malformed),
             Self::DeletePartition | Self::ExpirePartition(_) | Self::Trade { .. } => {}
-            Self::Seal | Self::Drop => {}
+            Self::Seal | Self::Drop | Self::Erase { .. } => {}
         }
         if bytes.len() > MAX_TRANSACTION_BYTES {
             let (size, limit) = (bytes.len() as u64, MAX_TRANSACTION_BYTES as u64);

@@ -393,7 +393,8 @@ impl Claim {
                 WriteView::DeletePartition
                 | WriteView::Restore(_)
                 | WriteView::Seal
-                | WriteView::Drop,
+                | WriteView::Drop
+                | WriteView::Erase { .. },
             ) => vec![Self::everything(true)],
             Ok(WriteView::ExpirePartition(_) | WriteView::Trade { .. }) | Err(_) => Vec::new(),
         }

@@ -66,6 +66,11 @@ pub enum Write {
     Seal,
     /// Like `DeletePartition`, even if it is sealed or half restored. It needs level 4.
     Drop,
+    /// Like `DeletePartition`, and its earlier changes and results go too. It needs level 4.
+    Erase {
+        /// Whether a sealed partition takes it. A caller that wants the present edition must not say so.
+        even_if_sealed: bool,
+    },
 }
 
 /// What a trade asks of one of its partitions.

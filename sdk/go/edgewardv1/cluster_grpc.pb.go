@@ -51,6 +51,7 @@ const (
 	Cluster_BeginEditions_FullMethodName      = "/edgeward.v1.Cluster/BeginEditions"
 	Cluster_AdvanceEditions_FullMethodName    = "/edgeward.v1.Cluster/AdvanceEditions"
 	Cluster_SealPartitions_FullMethodName     = "/edgeward.v1.Cluster/SealPartitions"
+	Cluster_ErasePartition_FullMethodName     = "/edgeward.v1.Cluster/ErasePartition"
 	Cluster_RestorePartition_FullMethodName   = "/edgeward.v1.Cluster/RestorePartition"
 	Cluster_ListRecords_FullMethodName        = "/edgeward.v1.Cluster/ListRecords"
 	Cluster_InspectPartitions_FullMethodName  = "/edgeward.v1.Cluster/InspectPartitions"
@@ -129,6 +130,9 @@ type ClusterClient interface {
 	AdvanceEditions(ctx context.Context, in *AdvanceEditionsRequest, opts ...grpc.CallOption) (*Editions, error)
 	// Makes some partitions of an edition that is being replaced refuse their clients, for good.
 	SealPartitions(ctx context.Context, in *SealPartitionsRequest, opts ...grpc.CallOption) (*SealPartitionsResponse, error)
+	// Deletes a partition of one edition, with the changes that it keeps for watchers and feeds, and with its
+	// requests' results. `edgeward erase` does that in every edition, and bars restores. Needs level 4.
+	ErasePartition(ctx context.Context, in *ErasePartitionRequest, opts ...grpc.CallOption) (*ErasePartitionResponse, error)
 	// Loads one part of a partition, which serves nobody from the first part to the last.
 	RestorePartition(ctx context.Context, in *RestorePartitionRequest, opts ...grpc.CallOption) (*RestorePartitionResponse, error)
 	// One page of the names of the partitions that this very node has a record of.
@@ -434,6 +438,16 @@ func (c *clusterClient) SealPartitions(ctx context.Context, in *SealPartitionsRe
 	return out, nil
 }
 
+func (c *clusterClient) ErasePartition(ctx context.Context, in *ErasePartitionRequest, opts ...grpc.CallOption) (*ErasePartitionResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ErasePartitionResponse)
+	err := c.cc.Invoke(ctx, Cluster_ErasePartition_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *clusterClient) RestorePartition(ctx context.Context, in *RestorePartitionRequest, opts ...grpc.CallOption) (*RestorePartitionResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(RestorePartitionResponse)
@@ -564,6 +578,9 @@ type ClusterServer interface {
 	AdvanceEditions(context.Context, *AdvanceEditionsRequest) (*Editions, error)
 	// Makes some partitions of an edition that is being replaced refuse their clients, for good.
 	SealPartitions(context.Context, *SealPartitionsRequest) (*SealPartitionsResponse, error)
+	// Deletes a partition of one edition, with the changes that it keeps for watchers and feeds, and with its
+	// requests' results. `edgeward erase` does that in every edition, and bars restores. Needs level 4.
+	ErasePartition(context.Context, *ErasePartitionRequest) (*ErasePartitionResponse, error)
 	// Loads one part of a partition, which serves nobody from the first part to the last.
 	RestorePartition(context.Context, *RestorePartitionRequest) (*RestorePartitionResponse, error)
 	// One page of the names of the partitions that this very node has a record of.
@@ -672,6 +689,9 @@ func (UnimplementedClusterServer) AdvanceEditions(context.Context, *AdvanceEditi
 }
 func (UnimplementedClusterServer) SealPartitions(context.Context, *SealPartitionsRequest) (*SealPartitionsResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method SealPartitions not implemented")
+}
+func (UnimplementedClusterServer) ErasePartition(context.Context, *ErasePartitionRequest) (*ErasePartitionResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ErasePartition not implemented")
 }
 func (UnimplementedClusterServer) RestorePartition(context.Context, *RestorePartitionRequest) (*RestorePartitionResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method RestorePartition not implemented")
@@ -1216,6 +1236,24 @@ func _Cluster_SealPartitions_Handler(srv interface{}, ctx context.Context, dec f
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Cluster_ErasePartition_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ErasePartitionRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ClusterServer).ErasePartition(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Cluster_ErasePartition_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ClusterServer).ErasePartition(ctx, req.(*ErasePartitionRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Cluster_RestorePartition_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(RestorePartitionRequest)
 	if err := dec(in); err != nil {
@@ -1442,6 +1480,10 @@ var Cluster_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "SealPartitions",
 			Handler:    _Cluster_SealPartitions_Handler,
+		},
+		{
+			MethodName: "ErasePartition",
+			Handler:    _Cluster_ErasePartition_Handler,
 		},
 		{
 			MethodName: "RestorePartition",

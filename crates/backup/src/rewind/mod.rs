@@ -362,6 +362,10 @@ impl Supply for Past {
         same.chain(stream::iter(changed)).map_ok(|it| self.place(it))
     }
 
+    async fn erasures(&self) -> Result<crate::Erasures> {
+        self.base.erasures().await
+    }
+
     fn later_trades(&self, partition: &Bytes) -> &[String] {
         self.later_trades.get(partition).map_or(&[], Vec::as_slice)
     }

@@ -97,6 +97,9 @@ struct Tuning {
     /// Keep this much of the disk for deletes, and refuse the writes that would need it
     #[arg(long, env = "EDGEWARD_MIN_FREE_MB", value_name = "MIB", default_value_t = 256)]
     min_free_mb: u32,
+    /// Remove all that has been deleted or erased from the disk's files at least this often
+    #[arg(long, env = "EDGEWARD_PURGE_EVERY_S", value_name = "SECONDS", default_value_t = 86_400, value_parser = clap::value_parser!(u32).range(1..))]
+    purge_every_s: u32,
     /// The device that shows when a virtual machine has been resumed from a snapshot, if it exists
     #[arg(long, env = "EDGEWARD_VM_CLOCK", value_name = "FILE", default_value = "/dev/vmclock0")]
     vm_clock: PathBuf,
@@ -174,6 +177,7 @@ pub(crate) fn run(args: Args) -> anyhow::Result<()> {
         },
         max_connections: tuning.max_connections,
         min_free_bytes: bytes(tuning.min_free_mb) as u64,
+        purge_period: Duration::from_secs(tuning.purge_every_s.into()),
         vm_clock: tuning.vm_clock,
         faults: testing.faults,
     })?)

@@ -252,7 +252,7 @@ impl Caller {
 
     /// Says who has sent a request.
     #[inline]
-    fn sign(&self, request: &mut Request, catalog: &Catalog) {
+    pub(super) fn sign(&self, request: &mut Request, catalog: &Catalog) {
         if let Some(token) = self.token() {
             request.name_author(token.claims().subject(), catalog);
             request_ids::assign(&mut request.operation, token);

@@ -126,7 +126,7 @@ pub(super) fn operation(
     Ok(Operation::Write { id, body: Body::encode(&write).map_err(|it| rejection(&it))? })
 }
 
-fn write_id(given: &[u8], now_ms: impl FnOnce() -> u64) -> Result<RequestId, Error> {
+pub(super) fn write_id(given: &[u8], now_ms: impl FnOnce() -> u64) -> Result<RequestId, Error> {
     match given.is_empty() {
         true => Ok(RequestId(api::RequestId::at(now_ms(), rand::random()).0)),
         false => request_id(given),

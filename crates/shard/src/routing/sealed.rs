@@ -27,7 +27,10 @@ pub(super) fn answer(request: &Request, tombstone: Option<&Floor>, usual: Verdic
         // One that was lost is never restored, so it has nothing left either.
         Operation::Feed(_) => Some(Err(Failure::NoSuchPartition)),
         Operation::Write { body, .. }
-            if body.is_seal() || body.is_inquiry() || drops::is_step(request) =>
+            if body.is_seal()
+                || body.erases_sealed()
+                || body.is_inquiry()
+                || drops::is_step(request) =>
         {
             usual
         }

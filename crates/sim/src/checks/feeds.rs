@@ -36,6 +36,8 @@ struct Past {
     versions: BTreeMap<u64, Made>,
     /// Of each attempt at a trade that has been prepared here.
     authors: BTreeMap<RequestId, Option<Author>>,
+    /// The versions that erasures have found. The changes up to each may be lost.
+    erased: BTreeSet<u64>,
 }
 
 /// One version.
@@ -68,10 +70,12 @@ struct Reader {
 impl Feeds {
     /// A generation of a partition begins with this state.
     pub(crate) fn begin(&mut self, id: PartitionId, keyspace: &str, state: State) {
-        let mut versions = self.partitions.remove(&id).map(|it| it.versions).unwrap_or_default();
+        let (mut versions, erased) =
+            self.partitions.remove(&id).map(|it| (it.versions, it.erased)).unwrap_or_default();
         versions.entry(state.version().0).or_default().settings.push(Settings::default());
         let (keyspace, shadow) = (keyspace.into(), Shadow::new(state, None));
-        self.partitions.insert(id, Past { keyspace, shadow, versions, authors: BTreeMap::new() });
+        let authors = BTreeMap::new();
+        self.partitions.insert(id, Past { keyspace, shadow, versions, authors, erased });
     }
 
     pub(super) fn committed(&mut self, id: PartitionId, command: &Command) {
@@ -82,6 +86,9 @@ impl Feeds {
         if let Command::Write { id, body, clock } = command {
             past.apply(&Command::Tick(*clock), Made { is_owed, ..Made::default() });
             made.author = body.author().cloned();
+            if let Ok(Write::Erase { .. }) = body.decode() {
+                past.erased.insert(past.shadow.sight.version);
+            }
             if let Ok(Write::Trade { step, .. }) = body.decode() {
                 made.is_trade = true;
                 match *step {
@@ -131,6 +138,12 @@ impl Feeds {
                     return Err(wrong("has skipped a change"));
                 }
                 _ => {}
+            }
+            if matches!(record.event, Event::Gap(_))
+                && past.erased.contains(&record.point.version.0)
+            {
+                tally.note(Rare::FeedErased);
+                continue;
             }
             let before = before.map(|it| &it.1.items);
             self.check(record, (before, made), reader, tally).map_err(wrong)?;

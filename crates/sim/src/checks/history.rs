@@ -150,7 +150,9 @@ impl History {
         }
         let (write, expiry) = match body.decode().expect("clients send valid writes") {
             Write::Trade { .. } | Write::Seal => unreachable!("no client sends one"),
-            Write::DeletePartition | Write::Drop => (Some(history::Write::DeletePartition), None),
+            Write::DeletePartition | Write::Drop | Write::Erase { .. } => {
+                (Some(history::Write::DeletePartition), None)
+            }
             Write::Restore(_) => unreachable!("clients do not restore"),
             Write::ExpirePartition(_) => (None, Some(history::Write::DeletePartition)),
             Write::Transaction(it) => {

@@ -86,7 +86,7 @@ impl Matches {
         let Some(it) = self.all.get_mut(&id) else { return };
         let (clock, is_deletion) = match command {
             Command::Write { body, clock, .. } => {
-                (clock, body.decode() == Ok(Write::DeletePartition))
+                (clock, matches!(body.decode(), Ok(Write::DeletePartition | Write::Erase { .. })))
             }
             Command::Tick(clock) | Command::Retire(clock) => (clock, false),
             Command::Lapse(clock) => (&Clock { is_agreed: true, ..*clock }, false),

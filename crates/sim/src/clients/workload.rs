@@ -324,6 +324,9 @@ impl Cluster {
         let add = Action::Add { key: counter.clone(), delta: self.dice.within(1..=9) as i64 };
         let (conditions, actions) = match kind {
             Kind::DeletePartition if expires => return Write::ExpirePartition(ttl_ms),
+            Kind::DeletePartition if self.plan.reuses_ids() && self.dice.percent(30) => {
+                return Write::Erase { even_if_sealed: false };
+            }
             Kind::DeletePartition => return Write::DeletePartition,
             Kind::Add => (vec![], vec![add]),
             Kind::Max => {

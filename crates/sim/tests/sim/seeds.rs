@@ -23,8 +23,14 @@ const OF_SEEDS_WITH_TRADES: [Rare; 11] = [
 ];
 const OF_SEEDS_WITH_RECENT_READS: [Rare; 4] =
     [Rare::ReadNearby, Rare::ReadByVersion, Rare::HadHome, Rare::Pushed];
-const OF_SEEDS_WITH_FEEDS: [Rare; 5] =
-    [Rare::Fed, Rare::FedTrade, Rare::FedAfterRestore, Rare::FedSettings, Rare::FeedHadGap];
+const OF_SEEDS_WITH_FEEDS: [Rare; 6] = [
+    Rare::Fed,
+    Rare::FedTrade,
+    Rare::FedAfterRestore,
+    Rare::FedSettings,
+    Rare::FeedHadGap,
+    Rare::FeedErased,
+];
 
 /// A seed that once found a bug, as it was then.
 pub(crate) fn without_feeds(seed: u64) -> Plan {
@@ -41,6 +47,7 @@ fn two_thousand_seeds_keep_every_promise_and_reach_every_rare_state() {
         OF_LATER_SEEDS.contains(it)
             || OF_SEEDS_WITH_TRADES.contains(it)
             || OF_SEEDS_WITH_RECENT_READS.contains(it)
+            || *it == Rare::FeedErased
     };
     assert!(summary.unreached().iter().all(comes_later), "{summary}");
 }

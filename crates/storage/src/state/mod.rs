@@ -6,6 +6,8 @@
 mod saver;
 mod tables;
 
+use std::sync::mpsc::Sender;
+
 use bytes::Bytes;
 pub use saver::{Checkpoint, Save, Saver};
 pub(crate) use tables::{BETWEEN_COPIES, LargeEntries, SEPARATE_FROM_BYTES, Stamp, Tables};
@@ -65,6 +67,11 @@ pub(crate) trait Engine: Send + Sync {
 
     /// See [`Saver::check`].
     fn check(&self) -> Result<Option<String>, Error>;
+
+    /// See [`Saver::purge`]. One that keeps nothing dead has nothing to do.
+    fn purge(&self, done: Sender<()>) {
+        done.send(()).ok();
+    }
 
     /// How much it has written to its files since it was opened, compactions included.
     fn written_bytes(&self) -> u64;

@@ -7,6 +7,7 @@ mod folder_faults;
 mod io_errors;
 mod mending;
 mod model;
+mod purging;
 mod room;
 mod runs;
 mod seals;

@@ -43,6 +43,18 @@ impl Model {
         })
     }
 
+    /// Like [`Self::work`], while the disk is purged again and again.
+    pub(crate) fn work_and_purge(&mut self, disk: &mut Disk, steps: usize) -> Result<(), Error> {
+        (0..steps).try_for_each(|_| {
+            if !disk.log.is_purging() {
+                disk.log.purge(std::sync::mpsc::channel().0);
+                disk.saver.purge(std::sync::mpsc::channel().0);
+            }
+            (0..self.random.random_range(0..8)).try_for_each(|_| disk.log.advance_purge())?;
+            self.work(disk, 1)
+        })
+    }
+
     pub(crate) fn append(&mut self, disk: &mut Disk) -> Result<(), Error> {
         let mut batch = Batch::after(Lsn(self.records.len() as u64));
         for _ in 0..self.random.random_range(1..4) {

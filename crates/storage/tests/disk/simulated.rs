@@ -50,6 +50,18 @@ fn crashes_lose_nothing_confirmed_and_never_look_like_damage() {
 }
 
 #[test]
+fn a_power_cut_at_any_step_of_a_purge_loses_nothing() {
+    for seed in seeds(200) {
+        let (drive, mut disk, mut model) = busy_drive(seed);
+        drive.crash_after(model.random.random_range(0..300));
+        assert!(matches!(model.work_and_purge(&mut disk, 1000), Err(Error::Io(_))));
+        drop(disk);
+        drive.lose_power();
+        model.check(&open(&drive).unwrap()).unwrap();
+    }
+}
+
+#[test]
 fn a_power_cut_at_any_step_of_raising_the_format_loses_nothing() {
     let mut left_old = 0;
     for seed in seeds(100) {

@@ -189,7 +189,8 @@ impl Contents {
                 | WriteView::ExpirePartition(_)
                 | WriteView::Trade { .. }
                 | WriteView::Seal
-                | WriteView::Drop,
+                | WriteView::Drop
+                | WriteView::Erase { .. },
             )
             | Err(_) => {
                 return Ok(());

@@ -1,6 +1,6 @@
 //! A partition whose keyspace has been replaced by a later edition. It needs level 4.
 //!
-//! **The rule: after its seal, a partition holds no keys for any trade, takes no new version until it is dropped,
+//! **The rule: after its seal, a partition holds no keys for any trade, takes no new version until it is dropped or erased,
 //! and tells no client anything new.** The seal is in its log, so even a leader that has heard of nothing obeys it.
 
 use super::{Contents, Stage, State};
@@ -30,6 +30,7 @@ impl Contents {
 pub(super) fn is_taken_sealed(body: &[u8]) -> bool {
     match WriteView::parse(body) {
         Ok(WriteView::Trade { step, .. }) => *step == TradeStep::Release,
+        Ok(WriteView::Erase { even_if_sealed }) => even_if_sealed,
         write => matches!(write, Ok(WriteView::Seal | WriteView::Drop)),
     }
 }

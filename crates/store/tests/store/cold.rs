@@ -36,7 +36,7 @@ macro_rules! kinds {
 }
 
 kinds!(Command: Write, Tick, Annotate, KeepChanges, Retire, Establish, Lapse, Feed);
-kinds!(Write: Transaction, DeletePartition, ExpirePartition, Restore, Trade, Seal, Drop);
+kinds!(Write: Transaction, DeletePartition, ExpirePartition, Restore, Trade, Seal, Drop, Erase);
 kinds!(TradeStep: Prepare, Decide, Commit, Release, Inquire, Clear, Conclude, Poll, Follow);
 kinds!(Test: Exists, Absent, Version, Value, Integer, FewerKeys, Room, RoomOrFewerKeys);
 kinds!(Action: Put, Delete, Add, Get, Max, DeleteRange);
@@ -225,7 +225,9 @@ impl Dice {
                 _ if self.restore.is_some() && self.below(4) > 0 => self.restore_part(),
                 0 => self.restore_part(),
                 1 => Write::DeletePartition,
-                3..20 if self.may_seal => self.pick(&[Write::Seal, Write::Drop]),
+                3..20 if self.may_seal => {
+                    self.pick(&[Write::Seal, Write::Drop, Write::Erase { even_if_sealed: true }])
+                }
                 2 => Write::ExpirePartition(self.pick(&[None, Some(3000)])),
                 3..50 => self.bulk(),
                 _ => {

@@ -87,6 +87,49 @@ fn changes_go_once_every_group_has_them_and_a_deleted_partition_waits_for_that()
 }
 
 #[test]
+fn an_erasure_leaves_no_value_in_any_page_and_tells_each_reader_what_it_lost() {
+    const SECRET: &[u8] = b"12 Rue Imaginaire";
+    let mut replica = Replica::fed();
+    replica.apply(&Command::KeepChanges { until_ms: u64::MAX / 2 });
+    let (id, write) = (replica.next_id(), actions_only([put("home", SECRET), get("home")]));
+    replica.write_as(id, &write).unwrap();
+    replica.act([put("map", SECRET.repeat(2000)), get("map"), put("home", "gone")]);
+    replica.consume(FAST);
+    let has_secret = |replica: &mut Replica| {
+        let head = replica.seal().head;
+        let mut all = replica.pages.stored.0.values().map(|it| &it[..]).chain([&head[..]]);
+        all.any(|it| it.windows(SECRET.len()).any(|it| it == SECRET))
+    };
+    replica.write(&Write::DeletePartition).unwrap();
+    assert!(has_secret(&mut replica), "a deletion keeps the changes and the results");
+    replica.consume(FAST);
+
+    replica.tick(1);
+    let (own, erase) = (replica.next_id(), Write::Erase { even_if_sealed: false });
+    let erased = replica.write_as(own, &erase);
+    assert!(!has_secret(&mut replica));
+    replica.reopen();
+    assert_eq!(replica.write_as(id, &write), Err(Rejection::RequestIdExpired));
+    assert_eq!(replica.changes(3, b""), Err(Rejection::ChangesGone { oldest: Version(4) }));
+    assert_eq!(replica.changes(4, b"").unwrap().changes.len(), 1);
+    assert!(matches!(replica.consume(FAST)[..], [(5, Event::Change(..))]));
+    let told = replica.consume(SLOW);
+    assert!(matches!(told[..], [(4, Event::Gap(Version(1))), (5, Event::Change(..)), _]));
+    assert!(keys(&told[2].1).is_empty());
+    replica.act([put("home", "new")]);
+    assert_eq!((replica.write_as(own, &erase), replica.value("home")), (erased, Some(text("new"))));
+}
+
+#[test]
+fn a_sealed_partition_is_erased_only_by_a_caller_that_means_it() {
+    let mut replica = Replica::fed();
+    replica.write(&Write::Seal).unwrap();
+    assert_eq!(replica.write(&Write::Erase { even_if_sealed: false }), Err(Rejection::Sealed));
+    replica.write(&Write::Erase { even_if_sealed: true }).unwrap();
+    assert!(replica.state.is_deleted() && replica.state.is_sealed());
+}
+
+#[test]
 fn shedding_spares_the_group_that_keeps_up_and_gives_the_other_a_gap_and_all_keys() {
     let mut replica = Replica::fed();
     (0..3).for_each(|at| _ = replica.act([put(&format!("k{at}"), vec![b'x'; 600_000])]));

@@ -172,7 +172,9 @@ impl Model {
     fn write(&mut self, write: Write) -> Outcome {
         let (mut failed_condition, mut results) = (None, Vec::new());
         match write {
-            Write::Trade { .. } | Write::Seal | Write::Drop => unreachable!("none is drawn"),
+            Write::Trade { .. } | Write::Seal | Write::Drop | Write::Erase { .. } => {
+                unreachable!("none is drawn")
+            }
             Write::Restore(_) => unreachable!("restores are tested in `stages`"),
             Write::DeletePartition => self.delete_partition(false),
             Write::ExpirePartition(ttl) => {

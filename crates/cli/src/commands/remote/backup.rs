@@ -3,7 +3,7 @@
 use std::ffi::OsString;
 
 use anyhow::Result;
-use edgeward_backup::{Backup, Place, Restored, Rewind, Tally, Target, Trail, Undone};
+use edgeward_backup::{Backup, Erasures, Place, Restored, Rewind, Tally, Target, Trail, Undone};
 use serde_json::json;
 
 use super::follow::Follow;
@@ -171,7 +171,7 @@ fn report(
     output: &mut Output,
 ) -> Result<()> {
     let Restored { keyspaces, tally, published, replaced, others } = restored;
-    let Tally { loaded, done_before, finished, occupied, traded, unpinned, .. } = tally;
+    let Tally { loaded, done_before, finished, erased, occupied, traded, unpinned, .. } = tally;
     let [others, occupied, traded] = [others, occupied, traded]
         .map(|names| Vec::from_iter(names.iter().map(|it| printable(it))));
     let keyspace = keyspaces.join(", ");
@@ -187,6 +187,7 @@ fn report(
             "loaded": loaded, "done_before": done_before, "finished": finished, "missing": missing,
             "occupied": occupied, "traded": traded, "others": others, "unpinned": unpinned,
             "published": published, "replaced": replaced, "dry_run": is_dry_run, "undone": undone,
+            "erased": erased,
         }));
     }
     output.line(match is_dry_run {
@@ -197,6 +198,9 @@ fn report(
     })?;
     if *finished > 0 {
         output.line(format!("{finished} are matches that have finished, and were left out."))?;
+    }
+    if *erased > 0 {
+        output.line(format!("{erased} have been erased, and were left out."))?;
     }
     if *done_before > 0 {
         let advice = "To load them afresh, give a new --label";
@@ -228,7 +232,7 @@ pub(super) async fn open(location: &str) -> Result<Backup> {
 
 async fn list(root: &Place, output: &mut Output) -> Result<bool> {
     let (mut rows, mut objects) = (HEADING.to_owned(), Vec::new());
-    for place in root.children().await? {
+    for place in root.children().await?.into_iter().filter(|it| !Erasures::are_at(it)) {
         if let Some(trail) = Trail::at(&place) {
             let end_ms = trail.end_ms().await?;
             let last = end_ms.map_or("none yet".into(), relative_time);

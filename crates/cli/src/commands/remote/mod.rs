@@ -3,6 +3,7 @@
 mod accept_time;
 mod backup;
 mod cluster;
+mod erase;
 mod feed;
 mod feed_lags;
 mod follow;
@@ -62,6 +63,8 @@ pub(crate) enum Command {
     Put(Remote<keys::Put>),
     /// Delete a key, a range of keys, or a whole partition
     Del(Remote<keys::Del>),
+    /// Delete partitions for good: from results, watches, feeds, old editions, later restores and the disks
+    Erase(Remote<erase::Args>),
     /// List a partition's keys in order
     Scan(Remote<keys::Scan>),
     /// Count a partition's keys, or those of a range
@@ -140,6 +143,7 @@ pub(crate) fn run(command: Command) -> Result<ExitCode> {
         Command::Get(remote) => execute(remote),
         Command::Put(remote) => execute(remote),
         Command::Del(remote) => execute(remote),
+        Command::Erase(remote) => execute(remote),
         Command::Scan(remote) => execute(remote),
         Command::Count(remote) => execute(remote),
         Command::Txn(remote) => execute(remote),

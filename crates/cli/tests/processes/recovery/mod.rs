@@ -6,6 +6,7 @@ mod cut;
 mod damaged;
 mod drawn;
 mod editions;
+mod erase;
 mod feeds;
 mod follow;
 mod forks;

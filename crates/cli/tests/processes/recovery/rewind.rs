@@ -23,7 +23,7 @@ use crate::support::{TestCluster, until};
 const SKEW: Duration = Duration::from_millis(300);
 
 /// A time after all that has been written so far, and before all that will be.
-async fn quiet_moment() -> String {
+pub(super) async fn quiet_moment() -> String {
     sleep(SKEW).await;
     let time = timestamp(unix_ms());
     sleep(SKEW).await;
@@ -35,7 +35,7 @@ async fn number(partition: &Partition, key: &'static str) -> i64 {
 }
 
 impl TestCluster {
-    fn history(&self, words: &str) -> Vec<Json> {
+    pub(super) fn history(&self, words: &str) -> Vec<Json> {
         let output = self.operator(&format!("history {words} --from backups")).output().unwrap();
         serde_json::Deserializer::from_slice(&output.stdout)
             .into_iter()

@@ -6,6 +6,7 @@ mod directory_cursor;
 mod directory_reader;
 mod dropping;
 mod editions;
+mod erasing;
 mod finalize;
 mod homes;
 mod keyspaces;
@@ -301,6 +302,14 @@ impl Cluster for Service {
     ) -> Answer<api::SealPartitionsResponse> {
         let (caller, timeout) = (Caller::of(&request)?, timeout(&request));
         Ok(Response::new(editions::seal(&caller, timeout, request.get_ref()).await?))
+    }
+
+    async fn erase_partition(
+        &self,
+        request: Request<api::ErasePartitionRequest>,
+    ) -> Answer<api::ErasePartitionResponse> {
+        let (caller, timeout) = (Caller::of(&request)?, timeout(&request));
+        Ok(Response::new(erasing::erase(&caller, timeout, request.get_ref()).await?))
     }
 
     async fn restore_partition(

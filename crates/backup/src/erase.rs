@@ -1,0 +1,115 @@
+//! Erases partitions in every edition of their keyspace, and then notes that beside the backups.
+//!
+//! A whole restore begins its editions and then reads the notes. This writes the notes and then lists the editions.
+//! So either the restore leaves the partition out, or this fails.
+
+use std::cell::Cell;
+use std::collections::BTreeSet;
+
+use anyhow::{Context, Result, ensure};
+use bytes::Bytes;
+use edgeward_client::api::keyspace::State;
+use edgeward_client::api::{ErasePartitionRequest, ListKeyspacesRequest, ends_at_ms};
+use edgeward_client::{Error, Reason, RequestId};
+use futures_util::{StreamExt, TryStreamExt, stream};
+
+use crate::{Admin, Backup, Erasures, Place};
+
+/// What an erasure has reached, and what it could not.
+pub struct Erased {
+    /// Those of the keyspace.
+    pub editions: Vec<String>,
+    /// The backups in those locations that are of another cluster's keyspace of that name, and so heed no note.
+    pub foreign: Vec<String>,
+}
+
+/// It may be run again. That erases what has been written since, unless it has the same `id`.
+pub async fn erase(
+    admin: &Admin,
+    (keyspace, names): (&str, &BTreeSet<Bytes>),
+    roots: &[Place],
+    id: Option<RequestId>,
+) -> Result<Erased> {
+    ensure!(!keyspace.contains('@'), "name the keyspace: all its editions are erased");
+    let cluster_id = admin.cluster_id(keyspace).await?;
+    let editions = editions_of(admin, keyspace).await?;
+    let mut foreign = Vec::new();
+    for root in roots {
+        foreign.extend(foreign_backups(root, keyspace, &cluster_id).await?);
+    }
+    let places = Vec::from_iter(roots.iter().map(|it| Erasures::place(it, keyspace, &cluster_id)));
+    let done = Cell::new(0);
+    let erase = async |name: &Bytes| {
+        // A match's name is never used again.
+        let mut version = if ends_at_ms(name).is_some() { u64::MAX } else { 0 };
+        for edition in &editions {
+            let erased = erase_in(admin, edition, name, id).await;
+            let why = || format!("cannot erase {edition}/{}", name.escape_ascii());
+            version = version.max(erased.with_context(why)?);
+        }
+        for place in &places {
+            Erasures::note(place, name, version).await?;
+        }
+        admin.count(&done, names.len() as u64);
+        anyhow::Ok(())
+    };
+    stream::iter(names).map(Ok).try_for_each_concurrent(admin.pace.parallel, &erase).await?;
+    let is_known = editions_of(admin, keyspace).await?.iter().all(|it| editions.contains(it));
+    ensure!(is_known, "a restore has replaced {keyspace} meanwhile: run this again");
+    Ok(Erased { editions, foreign })
+}
+
+/// Fails while a restore is filling one.
+async fn editions_of(admin: &Admin, keyspace: &str) -> Result<Vec<String>> {
+    let request = ListKeyspacesRequest { all_editions: true, newest: true };
+    let mut all = admin.call(async |mut it| it.list_keyspaces(request).await).await?.keyspaces;
+    all.retain(|it| it.name == keyspace || it.edition.starts_with(&format!("{keyspace}@")));
+    ensure!(!all.is_empty(), "there is no keyspace named {keyspace}");
+    ensure!(
+        all.iter().all(|it| !it.edition.is_empty()),
+        "an erasure needs level 4: finalize the upgrade"
+    );
+    ensure!(
+        all.iter().all(|it| !matches!(it.state(), State::Hidden | State::Sealing)),
+        "a restore is replacing {keyspace}: finish that or drop its edition, and run this again"
+    );
+    Ok(all.into_iter().map(|it| it.edition).collect())
+}
+
+/// Also fails if the location has nothing of the keyspace, as when it is misspelt.
+async fn foreign_backups(root: &Place, keyspace: &str, cluster_id: &str) -> Result<Vec<String>> {
+    let mut places = root.children().await?;
+    places.retain(|it| it.file_name().starts_with(&format!("{keyspace}-")));
+    ensure!(
+        !places.is_empty(),
+        "{root} has no backup of {keyspace}, so nothing was erased. Give what `backup create` had as --to"
+    );
+    let found = stream::iter(places).map(Backup::find).buffered(16);
+    let foreign = found.filter_map(async |it| {
+        let Backup { place, manifest } = it.ok()??;
+        let is_foreign = manifest.cluster_id.as_deref() != Some(cluster_id);
+        (manifest.keyspace == keyspace && is_foreign).then(|| place.to_string())
+    });
+    Ok(foreign.collect().await)
+}
+
+async fn erase_in(
+    admin: &Admin,
+    edition: &str,
+    name: &Bytes,
+    given: Option<RequestId>,
+) -> Result<u64, Error> {
+    let id = Cell::new(given.unwrap_or_else(RequestId::generate));
+    let attempt = async |mut node: edgeward_client::ClusterClient| {
+        let (keyspace, partition, request_id) = (edition.into(), name.clone(), id.get().to_bytes());
+        let answer =
+            node.erase_partition(ErasePartitionRequest { keyspace, partition, request_id }).await;
+        let error = answer.as_ref().err().cloned().map(Error::from);
+        // An earlier erasure or a restore refuses the IDs up to its own time.
+        if given.is_none() && error.is_some_and(|it| it.reason() == Reason::RequestIdExpired) {
+            id.set(RequestId::generate());
+        }
+        answer
+    };
+    Ok(admin.change(attempt).await?.version)
+}

@@ -1,0 +1,78 @@
+//! Which partitions of a keyspace have been erased, in a folder beside its backups. These files are stored.
+//!
+//! **The rule: nothing loads or shows a version of a partition below that of its erasure.** A name's versions rise
+//! through restores and drops, so this needs no clock. They do not compare between clusters, so each has its own folder.
+//!
+//! A file is empty, and is named by a hash of the partition's name and by that version. So one listing reads them all.
+
+use std::collections::BTreeMap;
+
+use anyhow::{Context, Result};
+use bytes::Bytes;
+
+use crate::image::Image;
+use crate::{Backup, Place};
+
+const SUFFIX: &str = "-erased";
+
+/// The version of each name's last erasure, by the name's hash.
+#[derive(Default)]
+pub struct Erasures(BTreeMap<String, u64>);
+
+impl Erasures {
+    /// Whether that is a folder of them.
+    pub fn are_at(place: &Place) -> bool {
+        place.file_name().ends_with(SUFFIX)
+    }
+
+    pub(crate) fn place(root: &Place, keyspace: &str, cluster_id: &str) -> Place {
+        root.child(&format!("{keyspace}-{cluster_id}{SUFFIX}"))
+    }
+
+    /// It is durable on return.
+    pub(crate) async fn note(place: &Place, name: &[u8], version: u64) -> Result<()> {
+        place.write(&format!("{}-{version}", hash(name)), Bytes::new()).await
+    }
+
+    /// Adds those in a folder, which need not exist.
+    pub(crate) async fn add_from(&mut self, place: &Place) -> Result<()> {
+        let files = place.files().await.context("cannot tell what has been erased")?;
+        for (name, version) in files.iter().filter_map(|it| it.split_once('-')) {
+            if let Ok(version) = version.parse() {
+                let known = self.0.entry(name.into()).or_default();
+                *known = u64::max(*known, version);
+            }
+        }
+        Ok(())
+    }
+
+    /// Those beside any of these backups, which are of one keyspace.
+    pub(crate) async fn beside(backups: &[&Backup]) -> Result<Self> {
+        let place = |Backup { place, manifest }: &&Backup| {
+            let place =
+                Self::place(&place.parent()?, &manifest.keyspace, manifest.cluster_id.as_ref()?);
+            Some((place.to_string(), place))
+        };
+        let mut all = Self::default();
+        for place in BTreeMap::from_iter(backups.iter().filter_map(place)).values() {
+            all.add_from(place).await?;
+        }
+        Ok(all)
+    }
+
+    pub(crate) fn took(&self, name: &[u8], version: u64) -> bool {
+        !self.0.is_empty() && self.0.get(&hash(name)).is_some_and(|it| version < *it)
+    }
+
+    /// For a partition that must be loaded with something.
+    pub(crate) fn empty_if_erased(&self, image: Image) -> Image {
+        match self.took(&image.name, image.version) {
+            true => Image { keys: Vec::new(), is_deleted: true, expiry: None, ..image },
+            false => image,
+        }
+    }
+}
+
+fn hash(name: &[u8]) -> String {
+    blake3::hash(name).to_hex()[..32].into()
+}
