@@ -8,6 +8,7 @@
 //! Even a failure goes through the decider, since another attempt may have succeeded, or may yet.
 //!
 //! A part that a crowd counts with is asked last, to join a line, while all the others hold their keys: the decider too.
+//! That holds them for longer, so it is done only if none of them is crowded as well.
 //!
 //! **A client hears that its trade applied only once every part has its version.** Holds let writes to other
 //! keys by, so the client's next write could otherwise get an earlier one.
@@ -46,6 +47,8 @@ pub(super) struct Attempt {
 #[derive(Clone, Copy, PartialEq)]
 enum Approach {
     Usual,
+    /// The part with this number has turned it away, and others have yet to answer.
+    OneCrowded(usize),
     /// The part with this number joins a line.
     InLine(usize),
     Patient,
@@ -105,7 +108,7 @@ impl Attempt {
     /// The attempt that follows one which the part with this number found crowded. Its decider has been found.
     pub(super) fn after_crowd(self, number: usize, errand: &mut Errand) -> Self {
         let approach = match self.approach {
-            Approach::Usual => Approach::InLine(number),
+            Approach::Usual | Approach::OneCrowded(_) => Approach::InLine(number),
             Approach::InLine(_) | Approach::Patient => Approach::Patient,
         };
         let id = errand.draw_id(self.id.issued_ms());
@@ -148,7 +151,7 @@ impl Attempt {
         let party = |number: usize| Party::from(&parts[number].address);
         for &number in numbers {
             let (manner, unnamed) = match self.approach {
-                Approach::Usual => (Manner::AloneUnlessCrowded, number),
+                Approach::Usual | Approach::OneCrowded(_) => (Manner::AloneUnlessCrowded, number),
                 // With no other that prepares beside it, it holds nothing yet, and may wait.
                 Approach::InLine(last) if number == self.decider => (Manner::Deciding, last),
                 Approach::InLine(last) if number == last => (Manner::InLine, number),
@@ -177,6 +180,22 @@ impl Attempt {
         errand: &mut Errand,
     ) -> Progress {
         let Some(number) = part.map(usize::from) else { return self.on_decided(result, errand) };
+        match (self.on_part(number, result, errand), self.approach, &self.stage) {
+            (Progress::Waiting, Approach::OneCrowded(last), Stage::Preparing)
+                if self.results.iter().filter(|it| it.is_none()).count() == 1 =>
+            {
+                self.give_up(Progress::Crowded(last), errand)
+            }
+            (progress, ..) => progress,
+        }
+    }
+
+    fn on_part(
+        &mut self,
+        number: usize,
+        result: Result<Answer, Failure>,
+        errand: &mut Errand,
+    ) -> Progress {
         let part = &self.trade.parts[number];
         match (&self.stage, result) {
             (Stage::Recalling(_) | Stage::Deciding | Stage::Confirming, _) => {}
@@ -195,12 +214,26 @@ impl Attempt {
                 }
             }
             (Stage::Preparing, Ok(Answer::Written(it))) => self.on_prepared(number, it, errand),
+            (Stage::Preparing, Err(Failure::Rejected(Rejection::Crowded)))
+                if !matches!(self.approach, Approach::InLine(_)) =>
+            {
+                self.on_turned_away(number, errand);
+            }
             (_, Ok(_)) | (Stage::Creating, Err(Failure::Rejected(Rejection::Abandoned))) => {
                 self.prepare(errand);
             }
             (_, Err(failure)) => return self.on_failure(number, failure, errand),
         }
         Progress::Waiting
+    }
+
+    /// A leader that turns a first preparation away logs nothing, so the same attempt may ask it again.
+    fn on_turned_away(&mut self, number: usize, errand: &mut Errand) {
+        match std::mem::replace(&mut self.approach, Approach::Patient) {
+            Approach::Usual => self.approach = Approach::OneCrowded(number),
+            Approach::OneCrowded(first) => self.ask_to_prepare(&[first, number], errand),
+            Approach::InLine(_) | Approach::Patient => self.ask_to_prepare(&[number], errand),
+        }
     }
 
     fn on_prepared(&mut self, number: usize, mut written: Written, errand: &mut Errand) {

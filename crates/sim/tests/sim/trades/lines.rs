@@ -57,6 +57,21 @@ fn a_crowd_in_another_zone_buys_the_whole_stock_within_a_second_and_no_more()
     Ok(())
 }
 
+/// In a line, each would hold its decider's key too, and all its keys for longer.
+#[test]
+fn trades_that_are_crowded_in_every_part_form_no_line() -> Result<(), Violation> {
+    let (mut market, accounts) = open_shop(0)?;
+    let calls = Vec::from_iter((0..200).map(|first| {
+        let parts = [0, 1, 3, 7].map(|it| (&accounts[(first + it) % 20], add("gold", 1)));
+        let trade = market.cluster.draw_trade(COORDINATOR, &parts);
+        market.cluster.begin_asking(None, COORDINATOR, parts[0].0, trade)
+    }));
+    market.cluster.wait_until(|it| calls.iter().all(|call| it.answer_to(*call).is_some()))?;
+    let made = calls.iter().filter(|it| matches!(market.cluster.answer_to(**it), Some(Ok(_))));
+    assert_eq!(made.count(), calls.len());
+    market.cluster.finish()
+}
+
 #[test]
 fn a_line_is_whole_whenever_its_shops_zone_or_its_coordinator_loses_power() -> Result<(), Violation>
 {
