@@ -160,7 +160,7 @@ impl Router {
             None if feed_polls::is_for_node(pending.operation()) => {
                 feed_polls::route(key, &mut self.feeds, traffic, view);
             }
-            None if is_trade => self.trades.begin(key, traffic, view),
+            None if is_trade => self.trades.begin(key, partitions, traffic, view),
             None if index.is_some_and(|it| refuses_as_forked(&partitions.table()[it])) => {
                 let why = "old disks have given it two histories: see `edgeward forks --help`";
                 traffic.fail(key, Failure::Unavailable(why.into()), view);

@@ -4,6 +4,7 @@
 //!
 //! **Nothing is held until the decider has been found.** It may be dark. An inquirer takes `finished` for final,
 //! which it is not for a name that is yet to be issued. And an inquiry would create a name that a player may not.
+//! A replica on this node whose members are all up will do for that, but the decision still waits for the decider's answer.
 //!
 //! Even a failure goes through the decider, since another attempt may have succeeded, or may yet.
 //!
@@ -85,6 +86,20 @@ impl Attempt {
             None => errand.ask(Some(decider), &this.trade.parts[decider], Operation::Locate),
         }
         this
+    }
+
+    /// Has the other parts prepare while the decider's answer is on its way, if this node `knows_it_well`.
+    pub(super) fn hasten(&mut self, knows_it_well: impl Fn(&Address) -> bool, errand: &mut Errand) {
+        let (parts, catalog) = (&self.trade.parts, errand.view().catalog());
+        let part = &parts[self.decider];
+        if (matches!(self.stage, Stage::Locating) && parts.len() > 1)
+            && (ends_ms(part).is_none() && part.origin != NodeId::NOBODY && !errand.is_players())
+            && trade::usual_decider(&self.trade, catalog) == self.decider
+            && knows_it_well(&part.address)
+        {
+            self.prepare(errand);
+            self.results[self.decider] = None;
+        }
     }
 
     fn new(trade: Trade, (id, decider): (RequestId, usize), approach: Approach) -> Self {
@@ -212,6 +227,12 @@ impl Attempt {
                 } else {
                     self.prepare(errand);
                 }
+            }
+            (Stage::Preparing, Ok(Answer::Located(_)) | Err(Failure::NoSuchPartition))
+                if number == self.decider && !self.has_own_hold =>
+            {
+                self.results[number] = Some(Vec::new());
+                self.decide_if_prepared(errand);
             }
             (Stage::Preparing, Ok(Answer::Written(it))) => self.on_prepared(number, it, errand),
             (Stage::Preparing, Err(Failure::Rejected(Rejection::Crowded)))

@@ -15,8 +15,9 @@ use std::collections::BTreeMap;
 
 use edgeward_cluster::View;
 use edgeward_partition::RequestKey;
-use edgeward_schema::{Answer, Failure, Operation, Response, Stage};
+use edgeward_schema::{Address, Answer, Failure, Operation, Response, Stage};
 
+use crate::partitions::Partitions;
 use crate::requests::TradeAsker;
 use crate::traffic::{TradeEvent, Traffic};
 use attempt::Attempt;
@@ -52,8 +53,28 @@ impl Call {
 impl Trades {
     /// Begins an attempt at a client's trade, whose level and keyspaces the catalog has.
     #[cold]
-    pub(crate) fn begin(&mut self, key: RequestKey, traffic: &mut Traffic, view: View) {
+    pub(crate) fn begin(
+        &mut self,
+        key: RequestKey,
+        partitions: &Partitions,
+        traffic: &mut Traffic,
+        view: View,
+    ) {
+        let number = self.last_number + 1;
         self.begin_unless(None, key, traffic, view);
+        let knows_it_well = |at: &Address| {
+            let own =
+                partitions.table().get(at.id()).filter(|it| it.is_leading() || it.is_following());
+            own.is_some_and(|it| {
+                it.hint(view.me()).configuration.members().iter().all(|it| view.is_up(*it))
+            })
+        };
+        if let Some((_, Call::Changing(attempt))) = self.calls.get_mut(&number) {
+            attempt.hasten(
+                knows_it_well,
+                &mut Errand::new(key, number, &mut self.settlements, traffic, view),
+            );
+        }
     }
 
     fn begin_unless(

@@ -145,6 +145,19 @@ fn a_new_trade_holds_nothing_for_a_decider_that_is_dark() -> Result<(), Violatio
     Ok(())
 }
 
+/// Ada's leader coordinates, and has yet to notice that the rest of her zone is gone.
+#[test]
+fn a_hold_that_was_taken_before_the_decider_answered_ends_with_its_call() -> Result<(), Violation> {
+    let mut market = Market::open()?;
+    market.cluster.isolate(NodeId(1));
+    market.cluster.isolate(NodeId(2));
+    let (payment, ada) = (market.payment(1), market.ada.clone());
+    let answer = market.cluster.ask_as(None, NodeId(0), &ada, payment)?;
+    assert_eq!(answer.map_err(|it| it.fate()), Err(Fate::Retry));
+    assert_eq!(market.read(3, &market.bob.clone())?, Ok(Some(0)));
+    Ok(())
+}
+
 #[test]
 fn a_repeat_gets_its_result_although_a_holders_keyspace_has_gone() -> Result<(), Violation> {
     let mut plan = calm();
