@@ -20,3 +20,4 @@ These designs were built, and are not in the product. Their commits are in main'
 | `86351d80`, `30644f6d` | [An encoder with fewer copies, and rarer collection of garbage](cheaper-writes.md) | The first gained nothing, and the second fails a test of the storage |
 | `3caf48c4`, `2320fec8` | [Shorter quanta in an outage](after-the-first-second.md), and probes | They gained nothing in the city |
 | `6c0ca8c6` | Switches for [an outage's refills, quanta and windows](spaced-refills.md) | They are for measuring |
+| `65b2dbcc`, `060a364a` | [No line for a trade that meets several crowds, and preparing during the read of the decider](shops.md#two-changes-that-were-not-taken) | Neither was measured alone |
