@@ -36,6 +36,9 @@ Two of the three runs also had long syncs before the fault. We do not know wheth
 The price is time. With the disks in memory, copying fell under 50 MB/s after 16 s, against 14, and trickled on. On the shared disk under two thirds were copied in 26 s, where 18 s had done for all.
 That is why the bound was added. It gives the busiest nodes at most about 3 ms, and so may give back some of the gain.
 
+A pair of runs with 24 nodes on twelve cores settled nothing. `cdc00dce` had a healthy p99 of 16 ms, 33 later, and no failure elsewhere. Nearly the shipped code **failed 63,000 requests,** almost all for one hot partition.
+But compilers had begun to share its cores, and its p99 was 1,491 ms before the fault, when nothing is spaced. We could not repeat it.
+
 ## What is left
 
 - **Every target for a zone's latency is still missed.** The last row has 2.4 times the healthy p99, where 2 is the target.
