@@ -104,3 +104,9 @@ A node counted from when it first led a partition, and nobody counted one that h
 | **The state keeps each group's time, and a node says whom it can vouch for** | Built, in [`feeds/cover`](../crates/shard/src/feeds/cover.rs) |
 
 The lag may now say 10 s too much after a move, and is unknown for 10 s after a start, and while any partition has no leader. The gauge then keeps its last value.
+
+## A match that ended unwritten
+
+In seed 576000081 of `cdc00dce`, a match was elected after its lifetime, beside a dead member. Its only record was never offered.
+By reading, its leader was still waiting to replace that member, and so counted as in doubt. That wait now ends with the first slot, as it did for a successor.
+The seed has shifted since, so no test shows that this was the cause.

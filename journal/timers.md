@@ -41,3 +41,17 @@ partitions of which a few are busy. All begin at one node. Each row is one run, 
 
 The calm figures are the node's tick of 20 ms. Setting the million took 2.3 s.
 The zone's three nodes used 100 ms of CPU a second and 206 MB before that, and 105 ms and 253 MB afterwards. From 8 to 16 s after a worker had come, they used 198 ms and 367 MB.
+A second run, on a busy machine, gave 91, 191 and 93 ms, and 207, 317 and 415 MB. So each run had one window at about twice the usual CPU, and we have not traced why.
+
+## A dead leader
+
+An idle partition gives a silent leader 6 to 7.5 s to come back, and only a leader lends timers. So a replica now notes that it has applied a timer, or got one in a snapshot, and then does not wait.
+
+| their leader is killed | late at p50, ms | p99 | most |
+|---|--:|--:|--:|
+| before | 11 | 5,448 | 7,443 |
+| with the note, in new partitions | 12 | 5,074 | 7,507 |
+| with the note, if each has had timers for 20 s | 13 | 601 | 989 |
+
+We had expected the second row to improve too. The likely cause is that followers apply slots late, and so have not seen a first timer that was just set.
+Next to try: look in the unapplied slots too, and keep the note in the partition's row, since a restart forgets it.
