@@ -132,6 +132,29 @@ fn one_that_would_take_too_long_over_it_is() -> Result<(), Violation> {
     Ok(())
 }
 
+#[test]
+fn a_distant_leader_hands_nothing_to_a_node_that_turns_out_to_be_slow() -> Result<(), Violation> {
+    let mut plan = Plan::calm([6, 3, 1], &[Tolerance::LOCAL; COUNT]);
+    plan.settings.mesh_limit = 0;
+    let mut cluster = Cluster::start(plan)?;
+    cluster.wait(5000)?;
+    let home = |partition: usize| {
+        SiteId(if partition < COUNT / 2 { 0 } else { 3 + partition as u16 % 15 })
+    };
+    (0..COUNT).try_for_each(|partition| cluster.fill(partition, home(partition)))?;
+    cluster.settle()?;
+    cluster.wait(30_000)?;
+    cluster.inflict(Harm::Lag(30).on(FIRST));
+    play(&mut cluster, COUNT / 2, 5000)?;
+    let before = cluster.tally().get(Rare::Reelected);
+    (COUNT / 2..COUNT).for_each(|partition| cluster.start_move(partition, FIRST));
+    play(&mut cluster, COUNT / 2, 8000)?;
+    let stayed = |it: &usize| cluster.leader(*it).is_some_and(|node| node.0 >= 3);
+    let moved = COUNT / 2 - (COUNT / 2..COUNT).filter(stayed).count();
+    assert_eq!((moved, cluster.tally().get(Rare::Reelected) - before), (0, 0));
+    Ok(())
+}
+
 /// The leader's disk takes over twice as long as the best, but not twice as long as the middle one. So
 /// one follower finds it slow, and the other does not.
 fn with_graded_disks() -> Result<(Cluster, NodeId), Violation> {
