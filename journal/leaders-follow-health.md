@@ -43,6 +43,22 @@ The 773 were refused as overloaded in the first seconds beside nine loops, by th
 
 A 300 ms pause of the busiest node caused 884 elections and 882 moves back, and no moves for balance. A 4 s pause in an idle cluster caused 7 elections. When a whole zone lost nine tenths of its one core, nothing moved.
 
+## Time to step aside
+
+On [virtual machines with much steal](runs/the-gate-for-the-fleet.md), runs with no fault held hundreds of elections. We had taken those for false alarms, but no peer was given up in them.
+A node was rightly found slow, and needed seconds to hand off its thousand leaders. Its followers allowed it 480 ms.
+
+| option | verdict |
+|---|---|
+| A longer fixed wait | Not built. A node that is too starved to act would hold its clients up for all of it |
+| Wait while its count of leaders falls at all | Not built. Ten handoffs a second would do, while requests time out |
+| **It earns time by each handoff,** 3.8 s for all, with at most 1.4 s in hand | Built. Its handoffs also get a whole quantum, and no longer wait for a storm that they make themselves |
+
+In the simulator, a node of 600 leaders with a turn every 60 ms and syncs of 100 ms was deposed in 551 partitions, and now in none. We did not measure the earning and the quantum apart.
+
+The next run still had 24 elections, a few at a time and mostly in other zones. A distant leader does not monitor a transferee until it has chosen it, and went on once it had heard that it was slow.
+It now chooses again. In the story, 15 of 30 moves had landed on the slow node, with one election, and now none does.
+
 ## What remains
 
 A node that has been replaced as a follower has no work, and may then seem well although its trouble lasts. It is given partitions, is found slow, and loses them again. Nothing lengthens the wait
