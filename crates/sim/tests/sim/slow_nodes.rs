@@ -110,7 +110,7 @@ fn slow_a_crowded_leader(harms: &[Harm], ms: u64) -> Result<(usize, u64), Violat
     let led = |it: &Cluster| (0..MANY).filter(|at| it.leader(*at) == Some(FIRST)).count();
     assert_eq!(led(&cluster), MANY);
     let before = cluster.tally().get(Rare::Reelected);
-    harms.iter().for_each(|harm| _ = cluster.inflict(harm.on(FIRST)));
+    harms.iter().for_each(|harm| cluster.inflict(harm.on(FIRST)));
     for turn in 0..ms as usize / 2 {
         cluster.start_putting(NodeId(1), turn % MANY);
         cluster.wait(2)?;
