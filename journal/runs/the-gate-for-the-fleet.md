@@ -11,3 +11,5 @@ Twelve machines answer both, as before.
 
 3. `disrepair` misses its p99 in the city, [mostly by the disk that 54 nodes share](disrepair.md). What is left of that with a disk for each site? It runs on the gate's machines.
 4. Does the mended window keep a busy site's rate while its nodes are stopped at random? Our one machine was too crowded to tell, so the gate's machines compare the two builds first.
+5. Does `fleet-on-one` reach its end on 32 cores that run nothing else, and where does its set-up spend the time? Ours are shared, so it gets one machine of that size.
+6. Zones of three sites leave a partition nowhere to go when two machines are starved. Do three zones of the fleet's shape and load, with ten sites each, fail requests too? That takes 30 machines, and is not the gate.
