@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
-use edgeward_cluster::{Instant, Quota, View, ms};
+use edgeward_cluster::{Event, Instant, Quota, View, ms};
 use edgeward_partition::Effect;
+use edgeward_schema::Reason;
 
 use super::grant::Grant;
 use crate::pacer::Pacer;
@@ -90,6 +91,16 @@ impl Usage {
             other => return Some(other),
         }
         None
+    }
+
+    /// Counts an arrival, if the effect reports one. It is still to be applied.
+    #[inline]
+    pub(super) fn observe(&mut self, effect: &Effect) {
+        if let Effect::Event(Event::TookOver { reason: Reason::Asked | Reason::Followed, .. }) =
+            effect
+        {
+            self.quota.on_arrival();
+        }
     }
 
     pub(crate) fn leading(&self) -> u32 {
