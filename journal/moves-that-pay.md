@@ -86,3 +86,18 @@ A later run, which logged each refusal, failed no follow. Five took over 12 s, o
 | 2 | The slow start ended just as the players left. The leader went where they had been, and was then on probation | Left. It takes twelve writes, and only after that coincidence |
 
 In the one quiet run of `rush-hour`, `follow_p99_s` was 6.75. It had 3 failed moves, which we did not trace.
+
+## The failed moves of rush hour
+
+A run of `rush-hour` failed 4 or 5 of its 30,000 moves. The lab printed each: all that we saw were follows of partitions with under one write a second, which had not come in 15 s.
+
+| | cause | mend |
+|---|---|---|
+| Early in the run, or 3 to 5 s after an asked move | By reading, and in the model: a new leader has seen two or three writes. If one is a visitor's or a straggler's from the next place, that place seems to send half of all, and its run needs 24. The partition then misses its next move too | One write shows no habit, unless the leader came by following |
+| 55 MB, inside its zone | It needed 53 writes to pay for a copy, although that site had a replica | A run from such a site has the price of a small move |
+
+Ignoring one write at every leader made 41 of 2,000 even splits restless, where the test allows 10. A leader that may have come by chance must go on counting it.
+With both mends, one run with the same seed failed 2, which we did not look at. A partition with half a write a second has none in 15 s once in 1,800 times, and reads alone never draw a leader, so about one a run is by design.
+
+A large partition's far move is bound by its window of pages, and not by the grant: 55 MB took 9.8 s at a round trip of 144 ms, and 3.1 s at 40. That would also explain the 2 s that the hot partition's 12 MB once took.
+We left it, since a quicker copy is a burst on three disks.
