@@ -21,3 +21,4 @@ These designs were built, and are not in the product. Their commits are in main'
 | `3caf48c4`, `2320fec8` | [Shorter quanta in an outage](after-the-first-second.md), and probes | They gained nothing in the city |
 | `6c0ca8c6` | Switches for [an outage's refills, quanta and windows](spaced-refills.md) | They are for measuring |
 | `65b2dbcc`, `060a364a` | [No line for a trade that meets several crowds, and preparing during the read of the decider](shops.md#two-changes-that-were-not-taken) | Neither was measured alone |
+| `a1e925c1`, `8b2a3b57` | Bounds on [the log's bytes and trips](runs/peak-at-cdc00dce.md), and [further options for the guided build](code-order.md) | The first are for measuring, and the second gained under 1% |

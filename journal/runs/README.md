@@ -44,5 +44,6 @@ What checks and measurements found, each on the commit that it names.
 - [A second reader of superseded runs, ties and adoptions](breaking-restarts-and-disks.md): a thawed run that never exited, and verdicts on the changed tests.
 - [`peak` with the beat](peak-with-the-beat.md): three whole runs on a busy host, with less CPU and two p99s over 400 ms.
 - [`peak` and `rush-hour` at `ead9f600`](peak-at-ead9f600.md): nine whole runs, of which one met 15 ms, and a lost zone.
+- [`peak` and `rush-hour` at `cdc00dce`](peak-at-cdc00dce.md): eight whole runs, where the disk's bytes go, and what fewer would gain.
 - [A disk and cores for each site](a-disk-for-each-site.md): `peak` and a zone's loss on twelve machines beside a bare write, and real power cuts.
 - [The gate for the whole fleet](the-gate-for-the-fleet.md): what machines with much steal do to a small cluster.

@@ -18,6 +18,9 @@ use crate::time::{Instant, ms};
 const RUN_MEMORY: f32 = 128.0;
 const CHANCE: f32 = 1e-4;
 const MOST_BY_CHANCE: u32 = 24;
+/// So much of a place's weight shows no habit, unless the leader may have come here by chance. It is a visitor's,
+/// or was on its way as the players left, but to a new leader it would look like half of all requests.
+const STRAYS: f32 = 1.0;
 /// What one request from home takes off a run. Not all of it: on a busy partition it is a visitor.
 const HOME_WEIGHT: u32 = 8;
 /// A player who arrives may read before writing. But reads alone never make a run long enough.
@@ -162,9 +165,10 @@ impl<P: Copy + Eq> Contest<P> {
         self.add_to_balance(-i32::from(counts && !is_held_up));
         let stakes = stakes(self.gain);
         let fewest = if self.is_on_probation() { RUN_ON_PROBATION } else { 0 };
+        let strays = if self.gain.has_followed { 0.0 } else { STRAYS };
         let new = || Box::new(Rivals { weights: Vec::new(), run: None });
         let rivals = self.rivals.get_or_insert_with(new);
-        rivals.extend_run(origin.place, counts, self.home, fewest, now);
+        rivals.extend_run(origin.place, counts, self.home, (fewest, strays), now);
         if counts && !is_held_up {
             rivals.add_weight(origin);
         }
@@ -224,7 +228,14 @@ impl<P: Copy + Eq> Rivals<P> {
         }
     }
 
-    fn extend_run(&mut self, place: P, counts: bool, home: f32, fewest: u32, now: Instant) {
+    fn extend_run(
+        &mut self,
+        place: P,
+        counts: bool,
+        home: f32,
+        (fewest, strays): (u32, f32),
+        now: Instant,
+    ) {
         let yields = |run: &Run<P>| run.place != place && (counts || run.length == run.reads);
         if self.run.as_ref().is_some_and(yields) {
             self.shorten_run(1);
@@ -232,7 +243,7 @@ impl<P: Copy + Eq> Rivals<P> {
         let run = self.run.get_or_insert_with(|| {
             let total = home + self.weights.iter().map(|(_, weight)| weight).sum::<f32>();
             let own = self.weights.iter().find(|(it, _)| it.place == place).map_or(0.0, |it| it.1);
-            let needed = beyond_chance(own, total).max(fewest);
+            let needed = beyond_chance((own - strays).max(0.0), total).max(fewest);
             Run { place, length: 0, reads: 0, needed, since: now, is_named: false }
         });
         if run.place == place && (counts || run.reads < READS_IN_RUN) {

@@ -52,7 +52,7 @@ impl Demand {
         Gains { zone: aged(self.zones.gain(), led_for), site: aged(self.sites.gain(), led_for) }
     }
 
-    /// Takes over the `gains` of the last leader, which was at `from`. The partition holds `bytes`.
+    /// Takes over the `gains` of the last leader, which was at `from`. The move has copied `bytes`.
     pub fn inherit(&mut self, gains: Gains, from: SiteId, reason: Reason, bytes: u64, view: View) {
         let is_near = view.topology().site(from).zone == view.zone();
         let followed = |gain| after_following(gain, price(bytes));
@@ -80,11 +80,12 @@ impl Demand {
     }
 
     /// Counts a request to a partition that holds `bytes`, and names a site if the leader should move there.
+    /// If a neighbouring `site` `has_copy`, a move there copies nothing.
     pub fn record(
         &mut self,
         site: SiteId,
         is_write: bool,
-        bytes: impl Fn() -> u64,
+        (bytes, has_copy): (impl Fn() -> u64, impl Fn() -> bool),
         view: View,
     ) -> Option<SiteId> {
         let (now, topology) = (view.now(), view.topology());
@@ -107,6 +108,8 @@ impl Demand {
         let mut left_for = self.zones.record(far, counts, now, stakes);
         if far.is_none() {
             let near = (site != view.site()).then_some((site, site));
+            let copied = || if has_copy() { 0 } else { bytes() };
+            let stakes = |gain| Stakes::new(aged(gain, led_for), price(copied()));
             left_for = self.sites.record(near, counts, now, stakes);
             left_for = left_for.filter(|_| self.zones.is_home_heaviest());
         }

@@ -90,8 +90,12 @@ impl Model {
                 leader = to;
             }
             outcome.cost_ms += distance_ms(request.site, leader);
-            let named =
-                demand.record(SiteId(request.site), request.is_write, || bytes, view(leader));
+            let named = demand.record(
+                SiteId(request.site),
+                request.is_write,
+                (|| bytes, || false),
+                view(leader),
+            );
             if let Some(SiteId(to)) = named.filter(|_| moving.is_none()) {
                 let takes_ms = distance_ms(leader, to) * (2 + (bytes >> 20)) as f64;
                 outcome.cost_ms += takes_ms;
@@ -314,7 +318,7 @@ fn a_move_that_was_refused_delays_no_other() {
     for (refused, then) in (3..40).flat_map(|it| [(it, SiteId(1)), (it, SiteId(2))]) {
         let mut demand = Demand::new(Instant(0));
         let mut write = |number: u64, site| {
-            demand.record(site, true, || SMALL, known.view(Instant(number * 2_000_000)))
+            demand.record(site, true, (|| SMALL, || false), known.view(Instant(number * 2_000_000)))
         };
         assert!((0..refused).filter_map(|it| write(it, SiteId(1))).count() > 0);
         let has_followed = (refused..refused + 3).any(|it| write(it, then) == Some(then));
@@ -327,7 +331,12 @@ fn a_move_that_was_refused_delays_no_other() {
 fn a_move_that_was_refused_delays_no_later_one_to_the_same_site() {
     let (known, mut demand) = (knowledge(0), Demand::new(Instant(0)));
     let mut write = |number: u64, site| {
-        demand.record(SiteId(site), true, || SMALL, known.view(Instant(number * 1_000_000)))
+        demand.record(
+            SiteId(site),
+            true,
+            (|| SMALL, || false),
+            known.view(Instant(number * 1_000_000)),
+        )
     };
     assert!((0..25).filter_map(|it| write(it, 1)).count() > 0);
     assert!((25..45).all(|it| write(it, 0).is_none()));
@@ -341,9 +350,37 @@ fn a_partition_that_was_driven_from_its_players_is_not_blamed_for_that() {
     let site = Gain { has_followed: true, balance: 3, ..Gain::default() };
     let gains = Gains { site, ..Gains::default() };
     demand.inherit(gains, SiteId(1), Reason::Relieved, SMALL, known.view(Instant(0)));
-    let write =
-        |at_s: u64| demand.record(SiteId(1), true, || SMALL, known.view(Instant(at_s << 20)));
+    let write = |at_s: u64| {
+        demand.record(SiteId(1), true, (|| SMALL, || false), known.view(Instant(at_s << 20)))
+    };
     assert_eq!([0, 1, 2].map(write), [None, None, Some(SiteId(1))]);
+}
+
+/// A leader has just arrived at site 0. It gets one write from there and one from where the players go next.
+#[test]
+fn one_stray_write_does_not_keep_a_new_leader_from_following() {
+    let known = knowledge(0);
+    for next in [1, SITES].map(SiteId) {
+        let mut demand = Demand::new(Instant(0));
+        let mut write = |at_s: u64, site| {
+            demand.record(site, true, (|| SMALL, || false), known.view(Instant(at_s << 20)))
+        };
+        assert_eq!([write(0, next), write(1, SiteId(0))], [None; 2]);
+        assert_eq!([3, 5, 7].map(|at_s| write(at_s, next)), [None, None, Some(next)]);
+    }
+}
+
+#[test]
+fn a_large_partition_follows_as_soon_as_a_small_one_to_a_neighbour_that_has_a_copy() {
+    let known = knowledge(0);
+    let writes_to_follow = |(site, has_copy)| {
+        let mut demand = Demand::new(Instant(0));
+        (1..).find(|at_s: &u64| {
+            let view = known.view(Instant(at_s << 20));
+            demand.record(SiteId(site), true, (|| LARGE, || has_copy), view).is_some()
+        })
+    };
+    assert_eq!([(1, true), (1, false), (SITES, true)].map(writes_to_follow), [3, 53, 53].map(Some));
 }
 
 #[test]
