@@ -21,12 +21,13 @@ use tokio::time::{Instant, sleep};
 
 use crate::clock::check_time;
 use crate::evidence::{Errand, Inquiry};
-use crate::image::{Expiry, Image};
+use crate::image::{Expiry, Image, public_name};
 use crate::loader::{Loader, hash, usable_sites};
 use crate::own_copy::Source;
 use crate::partners::Partners;
 use crate::sites::Unpinned;
 use crate::survey::{judge, list};
+use crate::target::refuse_losses;
 use crate::{Admin, Cause, Copies, Holdings, Loss, Remnant, Saved, Survey, ends};
 
 const RESUME: &str = "Run the same command again to resume";
@@ -38,6 +39,8 @@ pub struct Recovery<'a> {
     pub holdings: &'a Holdings<'a>,
     /// Whether a chosen name that the backups lack starts again empty. Otherwise nothing is done.
     pub empty_if_missing: bool,
+    /// Whether an image may be loaded with one end of a transfer that has a ticket. Otherwise nothing is done.
+    pub accept_loss: bool,
     /// Where the partitions go. If empty, where they were if their zone answers, and otherwise to the
     /// nearest zone that the keyspace allows.
     pub sites: Vec<String>,
@@ -169,7 +172,13 @@ impl Recovery<'_> {
                  with no keys, unless you have a newer backup"
             );
         }
-        Ok(())
+        // Its other end may have gone on, and nothing here can finish it. Those that an earlier run gave up were accepted then.
+        let lost = survey.lost.iter().map(|it| &it.partition);
+        let risks = lost.filter(|it| !self.accept_loss && self.holdings.has_transfers(it)).map(|it| {
+            let (keyspace, name) = (public_name(survey.keyspace()), it.escape_ascii());
+            format!("{keyspace}/{name} would go back to the middle of a transfer that an older SDK began")
+        });
+        refuse_losses("nothing was changed", &Vec::from_iter(risks))
     }
 
     /// A copy may have a later expiry, pin or hold than a backup of its version.

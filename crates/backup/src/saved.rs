@@ -10,6 +10,7 @@ use edgeward_client::api::{Keyspace, is_registry, registry_of};
 use crate::evidence::Rank;
 use crate::image::{Image, public_name};
 use crate::loader::hash;
+use crate::transfers::parse;
 use crate::{Admin, Backup, Damaged, Fragment, Manifest, Remnant};
 
 /// What some backups of one keyspace hold.
@@ -54,6 +55,7 @@ struct Unversioned {
     ends_ms: u64,
     origin: Origin,
     has_trades: bool,
+    has_transfers: bool,
 }
 
 /// Of two states that nothing else tells apart, the one from the greater of these is taken for the later.
@@ -101,6 +103,7 @@ impl Saved {
             ends_ms: expiry.map_or(u64::MAX, |it| it.at_ms),
             origin: if image.read_at_ms == 0 { Origin::Node } else { Origin::Backup },
             has_trades: !image.moment.unsettled.is_empty(),
+            has_transfers: image.keys.iter().any(|(key, held)| parse(key, held).is_some()),
         };
         let (committed, complete_ms) =
             (version.saturating_sub(unsure), Some(image.read_at_ms).filter(|ms| *ms > 0));
@@ -243,6 +246,11 @@ impl<'a> Holdings<'a> {
     /// Whether its image has holds or decisions.
     pub(crate) fn has_trades(&self, partition: &[u8]) -> bool {
         self.get(partition).is_some_and(|it| it.unversioned.has_trades)
+    }
+
+    /// Whether its image has a ticket, or a parcel that needs one.
+    pub(crate) fn has_transfers(&self, partition: &[u8]) -> bool {
+        self.get(partition).is_some_and(|it| it.unversioned.has_transfers)
     }
 
     /// Whether it is an issued name that cannot go on if it is lost. It never starts again empty.

@@ -47,6 +47,9 @@ enum Action {
         /// Start again with no keys those partitions that the backup lacks, or that only a lost directory listed
         #[arg(long)]
         empty_if_missing: bool,
+        /// Go on although a partition was saved in the middle of a transfer that an older SDK began
+        #[arg(long)]
+        accept_loss: bool,
         /// Where to restore them [default: where they were, or the nearest zone if that one is gone]
         #[arg(long, value_name = "SITE", value_delimiter = ',')]
         at: Vec<String>,
@@ -113,9 +116,10 @@ impl Run for Args {
                      doubled. To go on, add --confirm {zone}"
                 );
             }
-            Action::Restore { empty_if_missing, at, .. } => {
+            Action::Restore { empty_if_missing, accept_loss, at, .. } => {
                 let (empty_if_missing, sites) = (*empty_if_missing, at.clone());
-                let recovery = Recovery { holdings, empty_if_missing, sites };
+                let recovery =
+                    Recovery { holdings, empty_if_missing, accept_loss: *accept_loss, sites };
                 let mut before = Before::of(&survey, holdings);
                 let (replaced, risks, unpinned) =
                     edgeward_backup::replace(&admin, &recovery, survey).await?;

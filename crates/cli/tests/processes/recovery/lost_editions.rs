@@ -112,3 +112,20 @@ async fn a_recovery_names_the_partners_of_the_trades_that_it_cuts_before_it_is_c
         assert!(said.contains(&transfer.id) && !said.contains("other/eve"), "{said}");
     }
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_recovery_loads_no_ticket_unasked_whose_item_may_have_arrived_since() {
+    let cluster = TestCluster::running(3, &["--no-follow"]);
+    let bob = cluster.client_at("z2-s0").await.partition("local", "bob");
+    let ada = cluster.client_at("z0-s0").await.partition("regional", "ada");
+    bob.put("gold", "1").await.unwrap();
+    ada.put("sword", "rare").await.unwrap();
+    let sword = ada.get("sword").await.unwrap().item.unwrap();
+    let transfer = ada.begin_with_ticket(sword, &seen_by(ada.client(), &bob), "sword").await;
+    let backup = cluster.back_up("local", "");
+    transfer.finish().await.unwrap();
+    lose(&cluster, "z2");
+    let restore = format!("lost restore z2 --from {backup} --confirm z2");
+    cluster.refused(&restore, "local/bob would go back to the middle of a transfer");
+    assert_eq!(cluster.run(&format!("{restore} --accept-loss"))["restored"][0]["partition"], "bob");
+}
