@@ -336,3 +336,23 @@ fn a_dead_coordinators_trade_ends_although_its_partitions_never_stop_moving()
     }
     Ok(())
 }
+
+#[test]
+fn a_stranded_hold_ends_although_its_partition_never_stops_moving() -> Result<(), Violation> {
+    let mut market = Market::open()?;
+    let (payment, bob) = (market.payment(1), market.bob.clone());
+    market.ask_until_logged(payment, &bob, 1)?;
+    market.cluster.isolate(COORDINATOR);
+    let get = Operation::Read(Read::Get { key: "gold".into() });
+    let mut calls = Vec::new();
+    for turn in 0..15 {
+        let site = format!("z1-s{}", turn % 3);
+        let to = Operation::Move { site: site.as_str().into(), id: None };
+        market.cluster.ask_as(None, NodeId(3), &bob, to)?.expect("its zone is well");
+        market.cluster.wait(400)?;
+        calls.push(market.cluster.begin_asking(None, NodeId(3), &bob, get.clone()));
+    }
+    assert!(matches!(market.cluster.answer_to(calls[10]), Some(Ok(_))));
+    assert_eq!(market.paid()?, 0);
+    Ok(())
+}
