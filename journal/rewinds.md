@@ -46,14 +46,16 @@ It needed no ten minutes: following a second keyspace later was enough. And a gr
 | Read every trail back to the oldest backup, and doubt if one is too short | It rests on the clocks of the recorder and of the backup, and a lost file still hides a part |
 | Ask each backup's last partners | Their times are by other clocks, a shop forgets them, and a deleted partition has none |
 | A record for every part, even one that changes nothing | Exact, and it would cover what such parts read. But it is a new kind of record for every consumer. Not built |
-| **Begin all keyspaces from one cut, and check each partition's sum of trades from there** | Built. The recorder takes that cut, and prunes by it. A sum that its records do not explain is a doubt |
+| **Begin all keyspaces from one cut, and check each partition's sum of trades from there** | Built. The recorder takes that cut, and prunes by it. A sum that changes across missing versions is a doubt |
 | List the keys that a part read | Ranges and absent keys need more than hashes |
 | **Say at which version the part took its keys** | Built: `held_for`. It replaces the table of each key's first touch, and lets a lowered partition take grafts |
 
-With right clocks every hold is from before the moment, so nothing more is lowered. The old rule kept a trade without what it had read in the first few of 1,000 skewed histories.
+Comparing the sums where nothing was missing refused two rewinds in six under load, since a name keeps its sum from an earlier life, and a backup may lack it.
+With right clocks every hold is from before the moment, so nothing more is lowered. The old rule kept a trade without what it had read in the very first of 1,000 skewed histories.
 
 ## What is left
 
+- A file that is lost shows as no `gap`. If it had the whole first life of a name that no backup has, a trade in that life is not noticed.
 - Each command reads the whole trail from its backup on. A filter of the names in each hour would spare `history` and one player's rewind most of that.
 - `backup/cut` stays. A backup could be "save any version, then roll to one T", but that would make a feed a condition of every backup.
 - A part that changes nothing has no record. So if clocks differ, a trade can be kept while a write is undone that only such a part had read. A backup has the same limit.

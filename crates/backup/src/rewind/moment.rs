@@ -290,7 +290,7 @@ impl Course {
     /// What its backup has. Call it before any record is noted.
     pub(super) fn begin_at(&mut self, version: u64, sum: u64) {
         self.base = version;
-        self.sums.insert(version, (Some(0), sum));
+        self.sums.insert(version, (None, sum));
     }
 
     fn note_sum(&mut self, record: &FeedRecord) {
@@ -307,11 +307,14 @@ impl Course {
 
     /// Whether it has, within its limit, some trade that is neither in its backup nor among its records.
     fn has_unread_trades(&self) -> bool {
-        let (mut within, mut last) = (self.sums.iter().take_while(|it| self.is_within(*it.0)), 0);
-        within.any(|(_, (before, after))| {
-            let last = std::mem::replace(&mut last, *after);
-            before.is_some_and(|it| it != last)
-        })
+        // A name that its backup lacks may have the sum of a life that ended before that.
+        let mut last = (self.lost > 0).then_some((0, 0));
+        self.sums.iter().take_while(|it| self.is_within(*it.0)).any(
+            |(&version, &(before, after))| {
+                let differs = |(at, sum)| before != Some(sum) && !self.has_read(at + 1, version);
+                last.replace((version, after)).is_some_and(differs) && before.is_some()
+            },
+        )
     }
 
     fn note_late(&mut self, record: &FeedRecord) {
@@ -353,8 +356,11 @@ impl Course {
 
     /// Whether the trail has every change from the limit up to this one.
     fn reaches(&self, version: u64) -> bool {
-        let range = self.versions.range(..=self.first_undone()).next_back();
-        version < self.first_undone() || range.is_some_and(|(_, last)| *last >= version)
+        version < self.first_undone() || self.has_read(self.first_undone(), version)
+    }
+
+    fn has_read(&self, first: u64, last: u64) -> bool {
+        self.versions.range(..=first).next_back().is_some_and(|(_, end)| *end >= last)
     }
 
     /// Whether the part may have read a change that is beyond the limit.

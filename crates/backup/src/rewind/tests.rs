@@ -247,7 +247,9 @@ fn a_part_that_a_gap_has_swallowed_is_not_taken_for_one_that_changed_nothing() {
         trades_sum: Some(world.versions[0].1),
         ..FeedRecord::default()
     };
-    let mut records = [&[state], &world.records[1..]].concat();
+    let (event, partition) = (Event::Gap.into(), name(0).partition);
+    let gap = FeedRecord { event, partition, version: 1, ..FeedRecord::default() };
+    let mut records = [&[gap, state], &world.records[1..]].concat();
     assert_eq!(world.rewind(&records, 20), None);
     records.pop();
     assert_eq!(world.rewind(&records, 20), None, "even if no part has a record");
@@ -260,4 +262,19 @@ fn a_partition_that_was_deleted_before_its_backup_could_have_it_is_no_doubt() {
     world.records[1].edits = vec![Edit { kind: Kind::PartitionDeleted.into(), ..Edit::default() }];
     world.records[2].was_empty = true;
     assert_eq!(world.rewind(&world.records[1..], 25), Some([].into()));
+}
+
+#[test]
+fn a_sum_from_before_the_trail_is_no_doubt_while_nothing_is_missing() {
+    for saved in [None, Some(0)] {
+        let mut world = World::default();
+        world.versions[0].1 = 77;
+        world.apply((1, (0, 0), None), 10, 1);
+        world.apply((2, (0, 0), Some(1)), 11, 1);
+        world.apply((3, (1, 0), Some(0)), 30, 1);
+        let mut moment = Moment::new(20);
+        saved.into_iter().for_each(|sum| moment.course_mut(&name(0)).begin_at(1, sum));
+        world.records.iter().for_each(|it| moment.note(&"local".into(), 40, it));
+        assert_eq!(moment.settle(|_| true), [""; 0]);
+    }
 }
