@@ -114,10 +114,6 @@ impl<'a> Loader<'a> {
         })
     }
 
-    pub(crate) async fn load_all(&self, images: impl IntoIterator<Item = Image>) -> Result<()> {
-        self.load_stream(stream::iter(images).map(Ok)).await
-    }
-
     pub(crate) async fn load_stream(
         &self,
         images: impl Stream<Item = Result<Image>>,

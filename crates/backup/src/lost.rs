@@ -102,11 +102,7 @@ pub async fn replace(
     let is_fenced = survey.is_fence_open || survey.cause() == Cause::Zone && has_work;
     let mut names = recovery.give_up(admin, &mut survey, &loader, is_fenced).await?;
     let has_rebuilt = names.iter().any(|name| is_registry(name));
-    let erasures = crate::Erasures::beside(&recovery.holdings.backups).await?;
-    let load = async |images: Vec<Image>| {
-        loader.load_all(images.into_iter().map(|it| erasures.empty_if_erased(it))).await
-    };
-    let partners = mend(recovery.holdings, &survey, &names, load).await?;
+    let partners = mend(recovery.holdings, &survey, &names, Some(&loader)).await?;
     let marked: Vec<_> =
         survey.replaced.iter().filter(|name| !is_registry(name)).cloned().collect();
     if is_repeat
@@ -393,7 +389,7 @@ pub async fn foresee(
 ) -> Result<Vec<String>> {
     let names =
         survey.lost.iter().map(|it| &it.partition).chain(&survey.awaiting).cloned().collect();
-    let partners = mend(holdings, survey, &names, async |_| Ok(())).await?;
+    let partners = mend(holdings, survey, &names, None).await?;
     Ok(partners.ask(admin, gone_zone(survey)).await)
 }
 
@@ -401,31 +397,30 @@ fn gone_zone(survey: &Survey) -> Option<&str> {
     (survey.cause() == Cause::Zone).then_some(survey.zone())
 }
 
-/// Has it `load` all of `names` but the registries, and the issued names that have just finished.
+/// Has the `loader` load all of `names` but the registries, and the issued names that have just finished.
 async fn mend<'a>(
     holdings: &Holdings<'_>,
     survey: &'a Survey,
     names: &BTreeSet<Bytes>,
-    load: impl AsyncFn(Vec<Image>) -> Result<()>,
+    loader: Option<&Loader<'_>>,
 ) -> Result<Partners<'a>> {
     let mut partners = Partners::new(survey.keyspace(), names);
     let names = names.iter().filter(|name| !is_registry(name));
     let (lacking, held): (BTreeSet<_>, BTreeSet<_>) =
         names.partition(|name| holdings.get(name).is_none() || holdings.abandons(name));
-    for (at, backup) in holdings.backups.iter().enumerate().filter(|_| !held.is_empty()) {
-        let is_best = |image: &Image| {
-            held.contains(&image.name) && holdings.partitions[&image.name].backup == at
-        };
-        for number in 0..backup.manifest.segments.len() {
-            let images = backup.segment(number).await?.into_iter().filter(is_best);
-            load(
-                images
-                    .inspect(|it| partners.note(it, backup.manifest.salvaged.is_some()))
-                    .collect(),
-            )
-            .await?;
-        }
-    }
+    let backups = holdings.backups.iter().enumerate().filter(|_| !held.is_empty());
+    let segments = backups
+        .flat_map(|(at, it)| (0..it.manifest.segments.len()).map(move |number| (at, number)));
+    let read = async |(at, number): (usize, usize)| {
+        let mut images = holdings.backups[at].segment(number).await?;
+        images.retain(|it| held.contains(&it.name) && holdings.partitions[&it.name].backup == at);
+        anyhow::Ok(stream::iter(images).map(move |it| anyhow::Ok((at, it))))
+    };
+    let note = |(at, image): (usize, Image)| {
+        partners.note(&image, holdings.backups[at].manifest.salvaged.is_some());
+        image
+    };
+    let images = stream::iter(segments).then(read).try_flatten().map_ok(note);
     let blank = |name: &Bytes| {
         // An earlier run left this match to a backup that is not given now, so it ends at once.
         let expiry = Expiry::new(holdings.abandons(name).then_some(1), None);
@@ -434,7 +429,15 @@ async fn mend<'a>(
     let is_wanted =
         |name: &&Bytes| !holdings.abandons(name) || survey.awaiting.binary_search(name).is_ok();
     let blanks = lacking.into_iter().filter(is_wanted).map(blank);
-    load(blanks.collect()).await?;
+    // As one stream, or each segment would wait for the slowest partition of the last.
+    let images = images.chain(stream::iter(blanks).map(Ok));
+    match loader {
+        Some(loader) => {
+            let erasures = crate::Erasures::beside(&holdings.backups).await?;
+            loader.load_stream(images.map_ok(|it| erasures.empty_if_erased(it))).await?;
+        }
+        None => images.try_for_each(async |_| Ok(())).await?,
+    }
     Ok(partners)
 }
 
