@@ -55,7 +55,11 @@ impl<R: AsyncRead + Unpin> AsyncBufRead for ReadAhead<R> {
         if this.consumed == this.buffer.len() {
             this.empty();
             this.buffer.reserve_exact(this.wanted);
-            let bytes = ready!(poll_read_buf(Pin::new(&mut this.input), cx, &mut this.buffer))?;
+            let read = poll_read_buf(Pin::new(&mut this.input), cx, &mut this.buffer);
+            if read.is_pending() && this.wanted == LEAST_BYTES {
+                this.buffer = Vec::new();
+            }
+            let bytes = ready!(read)?;
             this.on_read(bytes, this.wanted);
         }
         Poll::Ready(Ok(&this.buffer[this.consumed..]))

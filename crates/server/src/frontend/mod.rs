@@ -220,13 +220,14 @@ impl Frontend {
     }
 
     /// Likewise, for a stream that lies on top of the socket that `inflow` follows.
-    pub(crate) async fn serve_secured(
+    /// An `async fn` would keep room for its arguments twice, in every connection.
+    pub(crate) fn serve_secured(
         self,
         stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
         inflow: Arc<Inflow>,
         permit: Permit,
         home: Home,
-    ) {
+    ) -> impl Future<Output = ()> + Send {
         let intake = Intake::new(&self.intakes);
         let (intermission, reader) = (self.handle.intermission().clone(), intake.clone());
         let stream =
@@ -246,30 +247,33 @@ impl Frontend {
             home,
         ));
         let connection = scopeguard::guard(connection, |it| it.close());
-        let serving = async {
-            // Boxed, so that a connection carries the state of only one of its protocols.
-            if let Some(upgrade) = Box::pin(self.serve_http(stream, &connection, &permit)).await {
-                let router = self.router.clone();
-                Box::pin(websocket::serve(upgrade, router, &connection, &permit, &self.handle))
-                    .await;
-            }
-        };
-        let cut_off = pin!(async {
+        async move {
+            let serving = async {
+                // Boxed, so that a connection carries the state of only one of its protocols.
+                if let Some(upgrade) = Box::pin(self.serve_http(stream, &connection, &permit)).await
+                {
+                    let router = self.router.clone();
+                    Box::pin(websocket::serve(upgrade, router, &connection, &permit, &self.handle))
+                        .await;
+                }
+            };
+            let cut_off = pin!(async {
+                tokio::select! {
+                    biased;
+                    () = held_too_much(&connection) => {}
+                    () = async {
+                        self.handle.stopping().await;
+                        tokio::time::sleep(CLOSING_TIME).await;
+                    } => {}
+                    () = connection.outlived_token(&self.handle) => {}
+                }
+            });
             tokio::select! {
                 biased;
-                () = held_too_much(&connection) => {}
-                () = async {
-                    self.handle.stopping().await;
-                    tokio::time::sleep(CLOSING_TIME).await;
-                } => {}
-                () = connection.outlived_token(&self.handle) => {}
+                // Not gracefully, which would wait for the client to read.
+                () = WhenWoken::new(cut_off) => {}
+                () = serving => {}
             }
-        });
-        tokio::select! {
-            biased;
-            // Not gracefully, which would wait for the client to read.
-            () = WhenWoken::new(cut_off) => {}
-            () = serving => {}
         }
     }
 

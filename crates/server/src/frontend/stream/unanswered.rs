@@ -23,7 +23,8 @@ pub(super) struct Unanswered {
     /// By the node's tag. A call that has timed out stays, since it holds its room in the node.
     calls: FxHashMap<u64, Call>,
     last_tag: u64,
-    alarm: Pin<Box<Sleep>>,
+    /// A player that only watches has none.
+    alarm: Option<Pin<Box<Sleep>>>,
     alarm_us: u64,
 }
 
@@ -39,12 +40,7 @@ struct Call {
 
 impl Unanswered {
     pub(super) fn new() -> Self {
-        Self {
-            calls: FxHashMap::default(),
-            last_tag: 0,
-            alarm: Box::pin(sleep(Duration::ZERO)),
-            alarm_us: NEVER,
-        }
+        Self { calls: FxHashMap::default(), last_tag: 0, alarm: None, alarm_us: NEVER }
     }
 
     pub(super) fn is_empty(&self) -> bool {
@@ -82,10 +78,10 @@ impl Unanswered {
 
     /// Waits until some calls may be overdue, and gives those. The caller must answer them.
     pub(super) async fn overdue(&mut self) -> Vec<(u64, Admitted)> {
-        if self.alarm_us == NEVER {
-            return std::future::pending().await;
+        match self.alarm.as_mut().filter(|_| self.alarm_us != NEVER) {
+            Some(alarm) => alarm.await,
+            None => return std::future::pending().await,
         }
-        self.alarm.as_mut().await;
         let (now_us, mut next_us, mut overdue) = (now_us(), NEVER, Vec::new());
         for call in self.calls.values_mut().filter(|call| call.tag.is_some()) {
             match call.tag.take_if(|_| call.due_us <= now_us) {
@@ -101,7 +97,8 @@ impl Unanswered {
         self.alarm_us = at_us;
         if at_us != NEVER {
             let wait = Duration::from_micros(at_us.saturating_sub(now_us()));
-            self.alarm.as_mut().reset(Instant::now() + wait);
+            let alarm = self.alarm.get_or_insert_with(|| Box::pin(sleep(wait)));
+            alarm.as_mut().reset(Instant::now() + wait);
         }
     }
 }

@@ -45,16 +45,20 @@ pub(super) async fn serve(
     let (mut reader, mut writer) = socket::split(TokioIo::new(io), encoding, &connection.intake);
     connection.become_websocket();
     let converse = async {
-        let hello = tokio::select! {
-            biased;
-            hello = read_hello(&mut reader, &mut writer) => hello?,
-            () = permit.overdue() => return Err(no_hello().into()),
-            () = handle.stopping() => return Err(Ending::NodeStopping),
-        };
-        let (calls, replies) = Box::pin(grpc::open(router, connection.clone(), &hello)).await?;
-        writer.set_in_parts(hello.in_parts);
-        reader.authenticate(&connection.intake, replies.allowance().cloned());
-        drop(hello);
+        // Boxed, so that a socket does not keep room for its hello.
+        let opening = Box::pin(async {
+            let hello = tokio::select! {
+                biased;
+                hello = read_hello(&mut reader, &mut writer) => hello?,
+                () = permit.overdue() => return Err(no_hello().into()),
+                () = handle.stopping() => return Err(Ending::NodeStopping),
+            };
+            let (calls, replies) = grpc::open(router, connection.clone(), &hello).await?;
+            writer.set_in_parts(hello.in_parts);
+            reader.authenticate(&connection.intake, replies.allowance().cloned());
+            Ok::<_, Ending>((calls, replies))
+        });
+        let (calls, replies) = opening.await?;
         Ok(relay(&mut reader, &mut writer, calls, replies, connection).await)
     };
     let (Ok(ending) | Err(ending)) = converse.await;

@@ -162,7 +162,7 @@ impl Writer {
         backlog: &Arc<Backlog>,
     ) -> Result<(), Ending> {
         if self.in_parts && batch.len() > PART_BYTES {
-            return self.send_parts(batch).await;
+            return Box::pin(self.send_parts(batch)).await;
         }
         // Protobuf is the stream's own bytes, which the backlog counts already.
         let mut charge = None;
