@@ -19,7 +19,8 @@ const GONE: ZoneId = ZoneId(0);
 
 /// Runs the story that `seed` stands for, and returns how many partitions were replaced.
 pub fn lose_zone(seed: u64, sink: Option<Sink>) -> Result<usize, Violation> {
-    let (drawn, shape) = (Plan::draw(seed), [3 + seed as usize % 2, 3, 1]);
+    let (drawn, shape) =
+        (Plan::draw(seed).with_players(false, false), [3 + seed as usize % 2, 3, 1]);
     let Plan { partitions, result_ttl_ms, .. } = Plan::calm(shape, &[Tolerance::LOCAL; PARTITIONS]);
     let plan = Plan { shape, partitions, result_ttl_ms, has_feeds: false, ..drawn };
     let mut cluster = Cluster::new(plan, sink);

@@ -64,6 +64,8 @@ pub struct Plan {
     pub has_timers: bool,
     /// Whether the load has reads with a greatest age or a least version.
     pub has_recent_reads: bool,
+    /// Whether some watchers share their nodes' subscriptions.
+    pub(crate) has_pushes: bool,
     /// The partition whose name has a home, if any. It has a keyspace to itself.
     pub homed: Option<usize>,
     /// How many partitions the directory has.
@@ -124,7 +126,7 @@ impl Plan {
     /// From this seed on, most have feeds. Before it, one in five has.
     pub const FIRST_SEED_WITH_FEEDS: u64 = 500_000_000;
 
-    /// From this seed on, some reads may be old, some names have homes, and most have pushed watches.
+    /// From this seed on, some reads may be old, some names have homes, and most have pushed watches. Before it, one in four has those.
     pub const FIRST_SEED_WITH_RECENT_READS: u64 = 600_000_000;
 
     /// The share of the seeds that make limits smaller.
@@ -155,6 +157,7 @@ impl Plan {
             has_feeds: false,
             has_timers: false,
             has_recent_reads: false,
+            has_pushes: false,
             homed: None,
             directory_partitions: 2,
             zone_step_ms: 10,
@@ -214,7 +217,22 @@ impl Plan {
         let is_small = shape.iter().product::<usize>() <= 16;
         let has_hosts = seed >= Self::FIRST_SEED_WITH_HOSTS && seed.is_multiple_of(4) && is_small;
         let plan = if has_hosts { plan.with_two_nodes_per_host(dice) } else { plan };
-        if seed >= Self::FIRST_SEED_WITH_TRADES { plan.with_trades(dice) } else { plan }
+        let plan = if seed >= Self::FIRST_SEED_WITH_TRADES { plan.with_trades(dice) } else { plan };
+        let has_players = Dice::new(seed.rotate_left(32) ^ 3).percent(25);
+        match seed >= Self::FIRST_SEED_WITH_RECENT_READS {
+            true => plan.with_players(true, !seed.is_multiple_of(3)),
+            false => plan.with_players(has_players, has_players),
+        }
+    }
+
+    /// The same with or without reads from nearby, and likewise pushed watches and a home.
+    #[must_use]
+    pub fn with_players(self, has_recent_reads: bool, has_pushes: bool) -> Self {
+        let last = self.partitions.len() - 1;
+        let may_have_home = self.partitions[last].tolerance.f_z == 0
+            && !(self.raises_level || self.drops_keyspace && last == 0);
+        let homed = (has_pushes && may_have_home).then_some(last);
+        Self { has_recent_reads, has_pushes, homed, ..self }
     }
 
     fn with_trades(mut self, dice: &mut Dice) -> Self {
@@ -224,18 +242,12 @@ impl Plan {
             self.settings.limits.level = Level::TRADES;
         }
         let (has_thaws, publishes_editions) = (dice.percent(20), dice.percent(25));
-        let (last, is_new) =
-            (self.partitions.len() - 1, self.seed >= Self::FIRST_SEED_WITH_RECENT_READS);
-        let may_have_home = self.partitions[last].tolerance.f_z == 0
-            && !(raises_level || drops_keyspace && last == 0);
         Self {
-            homed: (is_new && may_have_home && !self.seed.is_multiple_of(3)).then_some(last),
             has_trades: true,
             has_feeds: match self.seed >= Self::FIRST_SEED_WITH_FEEDS {
                 true => dice.percent(75),
                 false => self.has_feeds,
             },
-            has_recent_reads: self.seed >= Self::FIRST_SEED_WITH_RECENT_READS,
             drops_keyspace,
             raises_level,
             has_thaws,
@@ -247,11 +259,6 @@ impl Plan {
     /// Whether its clients send one request ID with several requests, choose deciders, and erase.
     pub(crate) fn reuses_ids(&self) -> bool {
         self.seed >= Self::FIRST_SEED_WITH_REUSED_IDS && self.first_level() >= Level::FOURTH
-    }
-
-    /// Whether some watchers share their nodes' subscriptions.
-    pub(crate) fn has_pushes(&self) -> bool {
-        self.seed >= Self::FIRST_SEED_WITH_RECENT_READS && !self.seed.is_multiple_of(3)
     }
 
     /// The lowest level at which its clients trade.

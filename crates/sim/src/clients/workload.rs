@@ -129,7 +129,7 @@ impl Cluster {
             if self.dice.percent(40) {
                 let prefix = self.dice.pick(&[Bytes::new(), key_prefix(0), key_prefix(1)]);
                 let site = draw_site(&self.topology, &mut self.dice);
-                if self.plan.has_pushes() {
+                if self.plan.has_pushes {
                     self.gather_audience(partition, site, &prefix);
                 }
                 self.watch(partition, site, Operation::FROM_NOW, prefix);

@@ -12,7 +12,7 @@ use edgeward_topology::Tolerance;
 /// Some random run must end in a violation of the expected kind.
 fn is_caught(mistake: Mistake, is_expected: fn(&Violation) -> bool) {
     let mut violations = (0..1000).filter_map(|seed| {
-        let mut plan = Plan::draw(seed);
+        let mut plan = Plan::draw(seed).with_players(false, false);
         plan.mistake = Some(mistake);
         run(plan, None).violation
     });
@@ -24,7 +24,7 @@ fn is_caught(mistake: Mistake, is_expected: fn(&Violation) -> bool) {
 fn is_caught_in_every_hundred_seeds(mistake: Mistake) {
     for first in [0, 100, 200] {
         let is_stale = |seed| {
-            let mut plan = Plan::draw(seed);
+            let mut plan = Plan::draw(seed).with_players(false, false);
             plan.mistake = Some(mistake);
             matches!(run(plan, None).violation, Some(Violation::WrongAnswer(_)))
         };

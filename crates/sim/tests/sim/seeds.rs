@@ -36,7 +36,7 @@ const OF_SEEDS_WITH_FEEDS: [Rare; 8] = [
 
 /// A seed that once found a bug, as it was then.
 pub(crate) fn without_feeds(seed: u64) -> Plan {
-    let mut plan = Plan::draw(seed);
+    let mut plan = Plan::draw(seed).with_players(false, false);
     plan.has_feeds = false;
     plan
 }
@@ -46,10 +46,7 @@ fn two_thousand_seeds_keep_every_promise_and_reach_every_rare_state() {
     let summary = run_seeds(0..2000, std::thread::available_parallelism().unwrap().get());
     assert!(summary.violations.is_empty(), "{summary}");
     let comes_later = |it: &Rare| {
-        OF_LATER_SEEDS.contains(it)
-            || OF_SEEDS_WITH_TRADES.contains(it)
-            || OF_SEEDS_WITH_RECENT_READS.contains(it)
-            || *it == Rare::FeedErased
+        OF_LATER_SEEDS.contains(it) || OF_SEEDS_WITH_TRADES.contains(it) || *it == Rare::FeedErased
     };
     assert!(summary.unreached().iter().all(comes_later), "{summary}");
 }
@@ -59,7 +56,8 @@ fn seeds_that_trade_drop_keyspaces_and_raise_the_level_keep_every_promise() {
     let seeds = Plan::FIRST_SEED_WITH_TRADES..Plan::FIRST_SEED_WITH_TRADES + 400;
     let summary = run_seeds(seeds, std::thread::available_parallelism().unwrap().get());
     assert!(summary.violations.is_empty(), "{summary}");
-    assert!(OF_SEEDS_WITH_TRADES.iter().all(|it| summary.tally.get(*it) > 0), "{summary}");
+    let mut wanted = OF_SEEDS_WITH_TRADES.iter().chain(&OF_SEEDS_WITH_RECENT_READS);
+    assert!(wanted.all(|it| summary.tally.get(*it) > 0), "{summary}");
 }
 
 #[test]

@@ -546,7 +546,9 @@ fn nothing_is_held_until_a_match_that_is_to_decide_has_been_found() -> Result<()
 #[test]
 fn the_bank_catches_planted_mistakes() {
     for mistake in [Mistake::ReadingPartsApart, Mistake::CommittingUnasked] {
-        let run = |seed| run_bank(making(Some(mistake), Plan::draw(seed)), None);
+        let run = |seed| {
+            run_bank(making(Some(mistake), Plan::draw(seed).with_players(false, false)), None)
+        };
         let first = (0..1000).find(|seed| matches!(run(*seed), Err(Violation::WrongAnswer(_))));
         println!("seed {first:?} caught {mistake:?}");
         assert!(first.is_some(), "{mistake:?} went unnoticed");
