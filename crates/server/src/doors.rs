@@ -12,11 +12,14 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll};
 
+use futures_util::future::BoxFuture;
+use prometheus_client::metrics::gauge::Gauge;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 use tokio::runtime::{Builder, Handle, Runtime};
 
 const MOST_THREADS: usize = 4;
+const CORES_PER_ANNEX_THREAD: usize = 4;
 /// On a core that it shares with the node's thread, one of these gets a quarter of the time.
 const NICENESS: i32 = 5;
 
@@ -30,20 +33,45 @@ pub(crate) fn runtime() -> io::Result<Runtime> {
     runtime.on_thread_start(|| _ = rustix::process::nice(NICENESS)).build()
 }
 
+/// The threads for servers' connections while the node is apart. `None` if the node could not spare them a core.
+pub(crate) fn annex() -> io::Result<Option<Runtime>> {
+    let cores = std::thread::available_parallelism().map_or(1, usize::from);
+    let threads = (cores / CORES_PER_ANNEX_THREAD).min(MOST_THREADS);
+    let threads = std::env::var("X_ANNEX").map_or(threads, |it| it.parse().unwrap());
+    let mut runtime = Builder::new_multi_thread();
+    (threads > 0).then(|| runtime.worker_threads(threads).thread_name("servers").enable_all().build()).transpose()
+}
+
+/// The runtimes to which servers' connections move.
+pub(crate) struct Inside {
+    pub(crate) node: Handle,
+    pub(crate) annex: Option<Handle>,
+    /// Whether the node has a thread to itself.
+    pub(crate) is_apart: Gauge,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Room {
+    Doors,
+    Node,
+    Annex,
+}
+
 /// Where one connection runs. By default it has nowhere to move to.
 #[derive(Clone, Default)]
-pub(crate) struct Home(Option<Arc<(Handle, AtomicBool)>>);
+pub(crate) struct Home(Option<Arc<(Arc<Inside>, AtomicBool)>>);
 
 /// A socket that follows its connection.
 pub(crate) struct Movable {
-    /// `None` if the move has failed.
+    /// `None` if a move has failed.
     stream: Option<TcpStream>,
+    room: Room,
     home: Home,
 }
 
 impl Home {
-    pub(crate) fn at_the_doors_of(node: Handle) -> Self {
-        Self(Some(Arc::new((node, AtomicBool::new(false)))))
+    pub(crate) fn at_the_doors_of(inside: Arc<Inside>) -> Self {
+        Self(Some(Arc::new((inside, AtomicBool::new(false)))))
     }
 
     pub(crate) fn move_in(&self) {
@@ -52,41 +80,54 @@ impl Home {
 
     /// Runs one of the connection's tasks.
     pub(crate) fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
-        match self.inside() {
-            Some(node) => drop(node.spawn(task)),
-            None => drop(tokio::spawn(self.clone().follow(Box::pin(task)))),
-        }
+        self.clone().spawn_pinned(Box::pin(task));
     }
 
-    /// Runs the task until it ends, or has been handed to the node's runtime.
-    pub(crate) async fn follow(
-        self,
-        mut task: Pin<Box<impl Future<Output = ()> + Send + 'static>>,
-    ) {
-        let moved = poll_fn(|cx| match task.as_mut().poll(cx) {
-            Poll::Ready(()) => Poll::Ready(None),
-            Poll::Pending => self.inside().map_or(Poll::Pending, |node| Poll::Ready(Some(node))),
-        });
-        if let Some(node) = moved.await {
-            node.spawn(task);
-        }
+    /// Runs a task that began at the doors until it ends, or has been handed to another runtime.
+    pub(crate) async fn follow(self, task: Pin<Box<impl Future<Output = ()> + Send + 'static>>) {
+        self.run_in(Room::Doors, task).await;
     }
 
     pub(crate) fn keep(&self, stream: TcpStream) -> Movable {
-        Movable { stream: Some(stream), home: self.clone() }
+        Movable { stream: Some(stream), room: Room::Doors, home: self.clone() }
     }
 
-    fn inside(&self) -> Option<&Handle> {
-        self.0.as_deref().and_then(|(node, has_moved)| has_moved.load(Relaxed).then_some(node))
+    fn spawn_pinned(self, task: BoxFuture<'static, ()>) {
+        let (room, runtime) = self.place();
+        runtime.map_or_else(Handle::current, Handle::clone).spawn(self.run_in(room, task));
+    }
+
+    async fn run_in(self, room: Room, mut task: BoxFuture<'static, ()>) {
+        let must_move = poll_fn(|cx| match task.as_mut().poll(cx) {
+            Poll::Ready(()) => Poll::Ready(false),
+            Poll::Pending if self.place().0 == room => Poll::Pending,
+            Poll::Pending => Poll::Ready(true),
+        });
+        if must_move.await {
+            self.spawn_pinned(task);
+        }
+    }
+
+    /// Where the connection belongs at present. Nothing moves to the doors, so they need no handle.
+    fn place(&self) -> (Room, Option<&Handle>) {
+        match self.0.as_deref().filter(|(_, is_server)| is_server.load(Relaxed)) {
+            None => (Room::Doors, None),
+            Some((inside, _)) => match inside.annex.as_ref() {
+                Some(annex) if inside.is_apart.get() > 0 => (Room::Annex, Some(annex)),
+                _ => (Room::Node, Some(&inside.node)),
+            },
+        }
     }
 }
 
 impl Movable {
     fn stream(&mut self, cx: &Context<'_>) -> io::Result<Pin<&mut TcpStream>> {
-        if let Some(node) = self.home.inside().cloned() {
-            let _inside = node.enter();
+        if let (room, Some(runtime)) = self.home.place()
+            && room != self.room
+        {
+            let _inside = runtime.enter();
             let stream = self.stream.take().map(|it| TcpStream::from_std(it.into_std()?));
-            (self.home, self.stream) = (Home::default(), stream.transpose()?);
+            (self.room, self.stream) = (room, stream.transpose()?);
             // The other direction may have been waiting for the old runtime.
             cx.waker().wake_by_ref();
         }
