@@ -30,7 +30,7 @@ struct Helpers {
 /// For a node whose connections have a thread of their own. `None` if that leaves no core for a helper.
 pub(super) fn helpers(setting: Threads) -> Option<Arc<dyn Crew>> {
     let least_calls = match setting {
-        Threads::ByLoad => (size() > 1).then_some(LEAST_CALLS)?,
+        Threads::ByLoad => (size() > 1).then_some(std::env::var("X_LEAST").map_or(LEAST_CALLS, |it| it.parse().unwrap()))?,
         // Only tests choose these.
         Threads::Apart | Threads::Restless => 1,
     };
@@ -60,5 +60,5 @@ impl Crew for Helpers {
 /// How many threads share a wave, the node's included. One core is left to the connections.
 fn size() -> usize {
     let cores = std::thread::available_parallelism().map_or(1, usize::from);
-    MOST_THREADS.min(cores - 1)
+    std::env::var("X_CREW").map_or(MOST_THREADS.min(cores - 1), |it| it.parse().unwrap())
 }
