@@ -11,7 +11,7 @@ def pump():
             t0[0]=None
             if os.environ.get('LOGS'):
                 for n,(pid,_) in sorted(nodes().items()):
-                    ls=[re.search(r'\d\d:(\d\d:\d\d\.\d).*?(starting|opened the disk.*records=\d+|new phase.*|stopped|much slower|went silent)',x) for x in open(f'/proc/{pid}/fd/2')]
+                    ls=[re.search(r'\d\d:(\d\d:\d\d\.\d).*?(starting|opened the disk.*records=\d+|new phase.*|stopped|much slower)',x) for x in open(f'/proc/{pid}/fd/2')]
                     print('LOG',n,' '.join(m[1]+re.sub('opened.*records=|new phase phase=','',m[2])[:7] for m in ls if m)[40:480])
             if os.environ.get('CUT'):
                 for pid,_ in nodes(99).values(): os.kill(pid,9)
