@@ -1,7 +1,7 @@
 //! Nodes that make a turn's calls to their partitions in waves.
 
 use edgeward_node::Operation;
-use edgeward_paxos::Mistake;
+use edgeward_paxos::{Mistake, Slot};
 use edgeward_sim::{Cluster, Harm, Plan, Violation, Waves, run};
 use edgeward_store::{Level, Read};
 use edgeward_topology::{NodeId, Tolerance};
@@ -29,14 +29,24 @@ fn led_by_a(partitions: usize, change: impl Fn(&mut Plan)) -> Result<Cluster, Vi
 }
 
 /// `A` takes two puts and a read for each partition in one turn, and its followers then get large batches.
-fn burst(cluster: &mut Cluster, partitions: usize) -> Result<(), Violation> {
+fn start_burst(cluster: &mut Cluster, partitions: usize) {
     cluster.inflict_for(Harm::Pause.on(A), 10);
     for partition in 0..partitions {
         cluster.start_putting(A, partition);
         cluster.start_asking(A, partition, Operation::Read(Read::Get { key: "k00".into() }));
         cluster.start_putting(A, partition);
     }
+}
+
+/// Clients count as idle until their calls have started.
+fn burst(cluster: &mut Cluster, partitions: usize) -> Result<(), Violation> {
+    start_burst(cluster, partitions);
+    cluster.wait_until(|it| !it.are_clients_idle())?;
     cluster.wait_until(Cluster::are_clients_idle)
+}
+
+fn last_slot(cluster: &Cluster, node: NodeId, partition: usize) -> Option<Slot> {
+    cluster.replica(node, partition).map(|it| it.acceptor().log().last())
 }
 
 /// A seed has five partitions at most, so its stripes have one each. The small limit has rows saved inside waves.
@@ -44,13 +54,25 @@ fn burst(cluster: &mut Cluster, partitions: usize) -> Result<(), Violation> {
 fn waves_of_more_than_a_batch_survive_power_cuts() -> Result<(), Violation> {
     for (partitions, unsealed_bytes) in [(300, 1 << 20), (40, 100)] {
         let limit = |it: &mut Plan| it.settings.limits.unsealed_bytes = unsealed_bytes;
-        let mut cluster = led_by_a(partitions, limit)?;
-        for node in [B, C, A] {
-            (0..3).try_for_each(|_| burst(&mut cluster, partitions))?;
-            cluster.inflict_for(Harm::PowerCut.on(node), 10);
-            cluster.await_catching_up()?;
+        for is_cut_in_wave in [false, true] {
+            let mut cluster = led_by_a(partitions, limit)?;
+            for node in [B, C, A] {
+                if is_cut_in_wave {
+                    (0..3).try_for_each(|_| burst(&mut cluster, partitions))?;
+                    cluster.wait(50)?;
+                }
+                let before = last_slot(&cluster, node, 0);
+                (0..3).for_each(|_| start_burst(&mut cluster, partitions));
+                if is_cut_in_wave {
+                    // Its wave has just made the record, which has had no time to reach the disk.
+                    cluster.wait_until(|it| last_slot(it, node, 0) > before)?;
+                    assert!(!cluster.are_clients_idle());
+                }
+                cluster.inflict_for(Harm::PowerCut.on(node), 10);
+                cluster.await_catching_up()?;
+            }
+            cluster.finish()?;
         }
-        cluster.finish()?;
     }
     Ok(())
 }
