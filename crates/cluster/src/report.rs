@@ -288,6 +288,8 @@ pub struct Totals {
     pub writes: u64,
     /// Reads answered as leader.
     pub reads: u64,
+    /// Leaders that have come here because their players did.
+    pub arrivals: u64,
     /// Requests passed to another node.
     pub forwards: u64,
     /// Forwarded requests that came back with a better hint.

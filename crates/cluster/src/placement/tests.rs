@@ -636,6 +636,20 @@ impl Stadium {
 }
 
 #[test]
+fn an_overflowing_site_passes_on_most_of_what_arrives_and_one_with_room_keeps_it() {
+    let shed = |rate, arrivals| {
+        let absent = (0..NODES).filter(|it| !Stadium::NODES.contains(it));
+        let mut givens = Vec::from_iter(absent.map(|it| Given::Down(it, 1)));
+        givens.extend([Given::Serves(0, rate), Given::Leads(0, 8000)]);
+        let known = knowledge(NodeId(0), &givens);
+        let mut quota = Quota::amid_arrivals(32_000.0, arrivals, known.view(Instant(0) + LONG));
+        std::iter::from_fn(|| quota.shed_to(4.0).map(|(_, rule)| quota.spend(rule, 4.0))).count()
+    };
+    assert!(shed(30_000, 0) <= 500 && shed(30_000, 800) > 800 + shed(30_000, 0) / 2);
+    assert_eq!(shed(10_000, 800), 0);
+}
+
+#[test]
 fn a_site_overflows_as_fast_as_a_crowd_arrives_and_has_it_back_once_that_is_quiet() {
     for work in [1.3, 1.6, 2.0, 2.5] {
         let (threads, rng) = (Default::default(), SmallRng::seed_from_u64(1));
