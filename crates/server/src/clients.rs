@@ -13,12 +13,11 @@ use rustls::server::Acceptor;
 use socket2::{SockRef, TcpKeepalive};
 use tokio::io::Interest;
 use tokio::net::{TcpListener, TcpStream};
-use tokio::runtime::Handle;
 use tokio_rustls::LazyConfigAcceptor;
 
 use crate::NodeHandle;
 use crate::descriptors::Descriptors;
-use crate::doors::Home;
+use crate::doors::{Home, Inside};
 use crate::frontend::{Frontend, Inflow};
 use crate::listener::{Throttle, accept};
 use crate::lobby::Lobby;
@@ -43,8 +42,7 @@ pub(crate) struct Clients {
     pub(crate) tls: Option<Tls>,
     pub(crate) loopback_plaintext: bool,
     pub(crate) lobby: Lobby,
-    /// The node's, to which servers' connections move.
-    pub(crate) runtime: Handle,
+    pub(crate) inside: Arc<Inside>,
 }
 
 impl Clients {
@@ -69,7 +67,7 @@ impl Clients {
         }
         let is_local = waiting.remote().ip().to_canonical().is_loopback();
         let is_plain = self.loopback_plaintext && is_local && first != [TLS_HANDSHAKE];
-        let (clients, home) = (self.clone(), Home::at_the_doors_of(self.runtime.clone()));
+        let (clients, home) = (self.clone(), Home::at_the_doors_of(self.inside.clone()));
         let serve = async move |permit: Permit| {
             let remote = permit.remote();
             match Box::pin(clients.greet(stream, is_plain, permit, home.clone())).await {

@@ -2,7 +2,8 @@
 //!
 //! Every client's connection begins there, with its handshake. One that shows a server's token or a
 //! node's certificate then moves to the node's runtime, where a call reaches the node without
-//! waking a thread. Its socket and its tasks each move when they are next polled.
+//! waking a thread. While the node has a thread to itself, such connections are in the *annex*, and leave
+//! that runtime to the peers. A connection's socket and its tasks each move when they are next polled.
 
 use std::future::poll_fn;
 use std::io;
@@ -12,11 +13,14 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll};
 
+use futures_util::future::BoxFuture;
+use prometheus_client::metrics::gauge::Gauge;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 use tokio::runtime::{Builder, Handle, Runtime};
 
 const MOST_THREADS: usize = 4;
+const LEAST_CORES_FOR_ANNEX: usize = 4;
 /// On a core that it shares with the node's thread, one of these gets a quarter of the time.
 const NICENESS: i32 = 5;
 
@@ -30,20 +34,44 @@ pub(crate) fn runtime() -> io::Result<Runtime> {
     runtime.on_thread_start(|| _ = rustix::process::nice(NICENESS)).build()
 }
 
+/// The thread for servers' connections while the node is apart. `None` if the node could not spare it a core.
+pub(crate) fn annex() -> io::Result<Option<Runtime>> {
+    let cores = std::thread::available_parallelism().map_or(1, usize::from);
+    let mut runtime = Builder::new_multi_thread();
+    runtime.worker_threads(1).thread_name("servers").enable_all();
+    (cores >= LEAST_CORES_FOR_ANNEX).then(|| runtime.build()).transpose()
+}
+
+/// The runtimes to which servers' connections move.
+pub(crate) struct Inside {
+    pub(crate) node: Handle,
+    pub(crate) annex: Option<Handle>,
+    /// Whether the node has a thread to itself.
+    pub(crate) is_apart: Gauge,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Room {
+    Doors,
+    Node,
+    Annex,
+}
+
 /// Where one connection runs. By default it has nowhere to move to.
 #[derive(Clone, Default)]
-pub(crate) struct Home(Option<Arc<(Handle, AtomicBool)>>);
+pub(crate) struct Home(Option<Arc<(Arc<Inside>, AtomicBool)>>);
 
 /// A socket that follows its connection.
 pub(crate) struct Movable {
-    /// `None` if the move has failed.
+    /// `None` if a move has failed.
     stream: Option<TcpStream>,
+    room: Room,
     home: Home,
 }
 
 impl Home {
-    pub(crate) fn at_the_doors_of(node: Handle) -> Self {
-        Self(Some(Arc::new((node, AtomicBool::new(false)))))
+    pub(crate) fn at_the_doors_of(inside: Arc<Inside>) -> Self {
+        Self(Some(Arc::new((inside, AtomicBool::new(false)))))
     }
 
     pub(crate) fn move_in(&self) {
@@ -52,41 +80,54 @@ impl Home {
 
     /// Runs one of the connection's tasks.
     pub(crate) fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
-        match self.inside() {
-            Some(node) => drop(node.spawn(task)),
-            None => drop(tokio::spawn(self.clone().follow(Box::pin(task)))),
-        }
+        self.clone().spawn_pinned(Box::pin(task));
     }
 
-    /// Runs the task until it ends, or has been handed to the node's runtime.
-    pub(crate) async fn follow(
-        self,
-        mut task: Pin<Box<impl Future<Output = ()> + Send + 'static>>,
-    ) {
-        let moved = poll_fn(|cx| match task.as_mut().poll(cx) {
-            Poll::Ready(()) => Poll::Ready(None),
-            Poll::Pending => self.inside().map_or(Poll::Pending, |node| Poll::Ready(Some(node))),
-        });
-        if let Some(node) = moved.await {
-            node.spawn(task);
-        }
+    /// Runs a task that began at the doors until it ends, or has been handed to another runtime.
+    pub(crate) async fn follow(self, task: Pin<Box<impl Future<Output = ()> + Send + 'static>>) {
+        self.run_in(Room::Doors, task).await;
     }
 
     pub(crate) fn keep(&self, stream: TcpStream) -> Movable {
-        Movable { stream: Some(stream), home: self.clone() }
+        Movable { stream: Some(stream), room: Room::Doors, home: self.clone() }
     }
 
-    fn inside(&self) -> Option<&Handle> {
-        self.0.as_deref().and_then(|(node, has_moved)| has_moved.load(Relaxed).then_some(node))
+    fn spawn_pinned(self, task: BoxFuture<'static, ()>) {
+        let (room, runtime) = self.place();
+        runtime.map_or_else(Handle::current, Handle::clone).spawn(self.run_in(room, task));
+    }
+
+    async fn run_in(self, room: Room, mut task: BoxFuture<'static, ()>) {
+        let must_move = poll_fn(|cx| match task.as_mut().poll(cx) {
+            Poll::Ready(()) => Poll::Ready(false),
+            Poll::Pending if self.place().0 == room => Poll::Pending,
+            Poll::Pending => Poll::Ready(true),
+        });
+        if must_move.await {
+            self.spawn_pinned(task);
+        }
+    }
+
+    /// Where the connection belongs at present. Nothing moves to the doors, so they need no handle.
+    fn place(&self) -> (Room, Option<&Handle>) {
+        match self.0.as_deref().filter(|(_, is_server)| is_server.load(Relaxed)) {
+            None => (Room::Doors, None),
+            Some((inside, _)) => match inside.annex.as_ref() {
+                Some(annex) if inside.is_apart.get() > 0 => (Room::Annex, Some(annex)),
+                _ => (Room::Node, Some(&inside.node)),
+            },
+        }
     }
 }
 
 impl Movable {
     fn stream(&mut self, cx: &Context<'_>) -> io::Result<Pin<&mut TcpStream>> {
-        if let Some(node) = self.home.inside().cloned() {
-            let _inside = node.enter();
+        if let (room, Some(runtime)) = self.home.place()
+            && room != self.room
+        {
+            let _inside = runtime.enter();
             let stream = self.stream.take().map(|it| TcpStream::from_std(it.into_std()?));
-            (self.home, self.stream) = (Home::default(), stream.transpose()?);
+            (self.room, self.stream) = (room, stream.transpose()?);
             // The other direction may have been waiting for the old runtime.
             cx.waker().wake_by_ref();
         }
@@ -142,8 +183,13 @@ mod tests {
     use super::*;
 
     #[tokio::test]
-    async fn a_connection_that_has_moved_needs_its_first_runtime_no_more() {
-        let (doors, home) = (runtime().unwrap(), Home::at_the_doors_of(Handle::current()));
+    async fn a_servers_connection_follows_the_node_and_needs_no_runtime_that_it_has_left() {
+        let mut annex = Builder::new_multi_thread();
+        let annex = annex.worker_threads(1).thread_name("annex").enable_all().build().unwrap();
+        let (doors, node, is_apart) = (runtime().unwrap(), Handle::current(), Gauge::default());
+        let inside =
+            Inside { node, annex: Some(annex.handle().clone()), is_apart: is_apart.clone() };
+        let home = Home::at_the_doors_of(Arc::new(inside));
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let mut client = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
         let stream = listener.accept().await.unwrap().0.into_std().unwrap();
@@ -151,19 +197,31 @@ mod tests {
         let (mut stream, own) = (home.keep(TcpStream::from_std(stream).unwrap()), home.clone());
         home.spawn(async move {
             while let Ok(is_server) = stream.read_u8().await {
-                let is_at_doors = std::thread::current().name() == Some("doors");
+                let room = match std::thread::current().name() {
+                    Some("doors") => Room::Doors,
+                    Some("annex") => Room::Annex,
+                    _ => Room::Node,
+                };
                 (is_server == 1).then(|| own.move_in());
-                stream.write_u8(is_at_doors.into()).await.unwrap();
+                stream.write_u8(room as u8).await.unwrap();
             }
         });
         drop(inside);
-        let mut is_at_doors = async |is_server| {
+        let mut is_in = async |room: Room, is_server| {
             client.write_u8(is_server).await.unwrap();
-            client.read_u8().await.unwrap() == 1
+            client.read_u8().await.unwrap() == room as u8
         };
-        assert!(is_at_doors(0).await && is_at_doors(1).await);
-        while is_at_doors(0).await {}
+        is_apart.set(1);
+        assert!(is_in(Room::Doors, 0).await && is_in(Room::Doors, 0).await);
+        is_apart.set(0);
+        assert!(is_in(Room::Doors, 1).await);
+        while !is_in(Room::Node, 0).await {}
         tokio::task::spawn_blocking(|| drop(doors)).await.unwrap();
-        assert!(!is_at_doors(0).await);
+        for (apart, room) in [(1, Room::Annex), (0, Room::Node)].repeat(3) {
+            is_apart.set(apart);
+            while !is_in(room, 0).await {}
+        }
+        tokio::task::spawn_blocking(|| drop(annex)).await.unwrap();
+        assert!(is_in(Room::Node, 0).await);
     }
 }
