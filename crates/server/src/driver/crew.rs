@@ -23,6 +23,19 @@ thread_local! {
     };
 }
 
+static JOIN: std::sync::OnceLock<u64> = std::sync::OnceLock::new();
+static ROUSE: std::sync::OnceLock<u64> = std::sync::OnceLock::new();
+fn x(name: &'static str, cell: &std::sync::OnceLock<u64>) -> u64 { *cell.get_or_init(|| std::env::var(name).map_or(0, |it| it.parse().unwrap())) }
+
+pub(super) fn rouse(inputs: usize) {
+    let us = x("X_ROUSE", &ROUSE);
+    if us == 0 || inputs < LEAST_CALLS { return; }
+    let until_us = edgeward_link::now_us() + us;
+    POOL.with(|pool| pool.iter().for_each(|pool| (1..pool.current_num_threads()).for_each(|_| pool.spawn(move || {
+        while edgeward_link::now_us() < until_us && rayon::yield_now() != Some(rayon::Yield::Executed) { std::hint::spin_loop(); }
+    }))));
+}
+
 struct Helpers {
     least_calls: usize,
 }
@@ -46,11 +59,14 @@ impl Crew for Helpers {
         // Each thread takes the next job from one line. If they were dealt out, a late helper's would wait for it.
         let (count, line) = (jobs.len(), Mutex::new(jobs.into_iter()));
         let next = || line.lock().expect("no job runs under the lock").next();
-        let work = || std::iter::from_fn(next).for_each(|job| job());
+        let done = std::sync::atomic::AtomicUsize::new(0);
+        let work = || std::iter::from_fn(next).for_each(|job| { job(); done.fetch_add(1, std::sync::atomic::Ordering::Relaxed); });
         POOL.with(|pool| match pool {
             Some(pool) => pool.in_place_scope(|scope| {
                 (1..pool.current_num_threads().min(count)).for_each(|_| scope.spawn(|_| work()));
                 work();
+                let until_us = edgeward_link::now_us() + x("X_JOIN", &JOIN);
+                while done.load(std::sync::atomic::Ordering::Relaxed) < count && edgeward_link::now_us() < until_us { std::hint::spin_loop(); }
             }),
             None => work(),
         });

@@ -36,6 +36,8 @@ const CALLS_PER_SAVE: usize = 25;
 /// Partitions are saved together until they have this much in the cache. One that is larger is saved alone.
 const MOST_SAVED_BYTES: usize = 1 << 20;
 
+static TAPER: std::sync::OnceLock<u64> = std::sync::OnceLock::new();
+fn x(name: &'static str, cell: &std::sync::OnceLock<u64>) -> u64 { *cell.get_or_init(|| std::env::var(name).map_or(0, |it| it.parse().unwrap())) }
 /// One stripe of a wave.
 pub type Job<'a> = Box<dyn FnOnce() + Send + 'a>;
 
@@ -203,7 +205,7 @@ fn fork(
     let (mut results, disk, outbox) = ([const { None }; STRIPES], &*disk, &*outbox);
     let mut jobs: Vec<Job> = Vec::with_capacity(STRIPES);
     for (at, result) in results.iter_mut().enumerate() {
-        let (wanted, mut count, mut taken) = (left.div_ceil(STRIPES - at), 0, 0);
+        let (wanted, mut count, mut taken) = (if x("X_TAPER", &TAPER) > 0 { (2 * left).div_ceil(STRIPES - at + 1) } else { left.div_ceil(STRIPES - at) }, 0, 0);
         while taken < wanted {
             (count, taken) = (count + 1, taken + lists[count].len());
         }
