@@ -123,6 +123,7 @@ Older entries use older words. [The usual names](usual-names.md) lists what each
 - [Where the CPU and the memory go](where-the-cpu-goes.md): why the rebuilt node seemed dearer, and what won it back.
 - [One echo for all reads](read-echoes.md): it was safe, and saved nothing.
 - [A stadium, and the tail of a full node](a-stadium.md): a site that overflows, shorter waits for turns, and etcd and NATS beside it.
+- [A crowd arrives](a-crowd-arrives.md): shedding as fast as leaders come, a thread for servers' connections, and a log that is read ahead.
 - [A turn's calls on several threads](waves.md): waves, why they are deterministic, and what stays on one thread.
 - [Threads and wake-ups](threads-and-wake-ups.md): one thread, a log thread, and a short nap.
 - [Batching by need](batching-by-need.md): naps that follow how busy the thread is, in place of a fixed window and a sync pacer.

@@ -17,6 +17,7 @@ These designs were built, and are not in the product. Their commits are in main'
 | `8df02395`, and `e641e0a2` with switches | [A window that grows slowly](slow-spells.md) | A stock of blank segments took its place |
 | `c566cda5`, `210b5ada`, `78227a56` | Probes for [idle partitions](idle-partitions.md#what-failed) | They are for measuring |
 | `730dfc6e` | Probes and switches for [a full node's turns](a-stadium.md) | They are for measuring |
+| `7d5a0f4b`, `5cb21598` | Two threads for servers' connections, relief during storms, tapered stripes, a spin at the join, early helpers and unzeroed buffers, for [a crowd's arrival](a-crowd-arrives.md) | None showed a clear gain |
 | `86351d80`, `30644f6d` | [An encoder with fewer copies, and rarer collection of garbage](cheaper-writes.md) | The first gained nothing, and the second fails a test of the storage |
 | `3caf48c4`, `2320fec8` | [Shorter quanta in an outage](after-the-first-second.md), and probes | They gained nothing in the city |
 | `6c0ca8c6` | Switches for [an outage's refills, quanta and windows](spaced-refills.md) | They are for measuring |
