@@ -12,13 +12,12 @@ use crate::agreed_time::AgreedTime;
 use crate::lifecycle::Lifecycle;
 use crate::marks::Marks;
 use crate::output::Outputs;
-use crate::peers::{Detector, Gateways, Peer, Relay, denies_slowness, expected_pauses, slow_disks};
+use crate::peers::{Detector, Gateways, Peer, Relay, expected_pauses, is_too_slow, slow_disks};
 use crate::report::Phase;
 use crate::runs::Runs;
 use crate::settings::Settings;
 use crate::slow_disks::SlowDisks;
 use crate::time::{Instant, Now};
-use crate::timeouts::STEP_ASIDE;
 use crate::watermarks::Watermarks;
 
 /// The cluster as one node sees it at one instant.
@@ -271,9 +270,7 @@ impl<'a> View<'a> {
     #[inline]
     pub fn has_failed(self, member: Member) -> bool {
         !self.is_up(member)
-            || has_been_slow_for(STEP_ASIDE, member.node, self)
-                && !self.is_slow(self.me().node)
-                && !self.peers().get(member.node).is_some_and(|it| denies_slowness(it, self.now))
+            || is_too_slow(self.peers(), member.node, self.now) && !self.is_slow(self.me().node)
     }
 
     /// Whether a node, which may be this one, is much slower than the rest of its zone.

@@ -19,13 +19,14 @@ mod peer;
 mod response_time;
 mod slowness;
 mod stalls;
+mod stepping_aside;
 mod table;
 mod third_zones;
 mod watch;
 
 pub use detector::{Detector, PeerChange};
 pub(crate) use detector::{
-    denies_slowness, expected_pauses, late_turns, set_slow_disks, slow_disks, stalls_often,
+    expected_pauses, is_too_slow, late_turns, set_slow_disks, slow_disks, stalls_often,
 };
 pub(crate) use gateways::Gateways;
 pub use gateways::Relay;

@@ -24,7 +24,7 @@ const LONGEST_FOR_DEFERRABLE: Duration = ms(2);
 /// has set off. A quantum of all that time would feed itself, and clients would wait for turns of 100 ms.
 const REFILL_DIVISOR: u32 = 8;
 const LEAST_FOR_REFILL: Duration = Duration::from_micros(250);
-/// The share of each class that every repair passes through, while those come first.
+/// The share of each class that every repair passes through, while those come first. A slow node's handoffs get it too.
 const FOR_REPAIRS: u32 = 100;
 
 /// Handoffs that replace a lost disk start while fewer than this many are under way. Routine ones
@@ -53,6 +53,8 @@ const CROWDED_GAP: Duration = ms(1000);
 pub(crate) struct Allowance {
     pressure: Pressure,
     holds_moves: bool,
+    /// Its peers will elect others unless it hands off its leaders quickly.
+    is_slow: bool,
 }
 
 impl Allowance {
@@ -60,7 +62,9 @@ impl Allowance {
         let pressure = gauge.read(view);
         // What a stopping node does not hand off needs an election, which costs more.
         let rank = if *view.phase() == Phase::Leaving { Rank::Awaited } else { Rank::Routine };
-        Self { pressure, holds_moves: pressure.storm == Storm::Breaking || !admits(rank, view) }
+        let is_slow = view.is_slow(view.me().node);
+        let holds_moves = pressure.storm == Storm::Breaking && !is_slow || !admits(rank, view);
+        Self { pressure, holds_moves, is_slow }
     }
 
     /// Handoffs of this priority start while fewer than so many of any are under way.
@@ -160,7 +164,8 @@ impl Allowance {
     pub(super) fn share(&self, class: Class, usual: u32) -> u32 {
         // The slowest of these sets the pace of repairs.
         let makes_repairs = matches!(class, Class::Backlog | Class::Placement | Class::Elections);
-        if makes_repairs && self.is_scarce() { FOR_REPAIRS } else { usual }
+        let hands_off = self.is_slow && class == Class::Placement;
+        if makes_repairs && self.is_scarce() || hands_off { FOR_REPAIRS } else { usual }
     }
 
     /// The quantum for a class that has this `left` to do, after so long `elsewhere`. It is never zero.
@@ -211,7 +216,7 @@ mod tests {
     fn refills_wait_only_for_the_storm_with_which_an_outage_begins() {
         let may_refill = |storm, is_outage_new| {
             let pressure = Pressure { storm, is_outage: true, is_outage_new, ..<_>::default() };
-            Allowance { pressure, holds_moves: false }.may_refill()
+            Allowance { pressure, ..<_>::default() }.may_refill()
         };
         assert!(!may_refill(Storm::Breaking, true));
         assert!(may_refill(Storm::Fading, true) && may_refill(Storm::Breaking, false));

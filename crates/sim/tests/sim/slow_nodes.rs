@@ -98,6 +98,40 @@ fn followers_elect_if_a_slow_node_cannot_hand_off() -> Result<(), Violation> {
     Ok(())
 }
 
+/// Slows a node that leads many partitions, while their requests come by a follower. Returns how many it
+/// still leads after `ms`, and how many elections there were.
+fn slow_a_crowded_leader(harms: &[Harm], ms: u64) -> Result<(usize, u64), Violation> {
+    const MANY: usize = 600;
+    let mut plan = Plan::calm([1, 3, 1], &[Tolerance::LOCAL; MANY]);
+    plan.settings.placement.follow = false;
+    let mut cluster = Cluster::start(plan)?;
+    cluster.wait(5000)?;
+    (0..MANY).try_for_each(|partition| cluster.fill(partition, HOME))?;
+    let led = |it: &Cluster| (0..MANY).filter(|at| it.leader(*at) == Some(FIRST)).count();
+    assert_eq!(led(&cluster), MANY);
+    let before = cluster.tally().get(Rare::Reelected);
+    harms.iter().for_each(|harm| _ = cluster.inflict(harm.on(FIRST)));
+    for turn in 0..ms as usize / 2 {
+        cluster.start_putting(NodeId(1), turn % MANY);
+        cluster.wait(2)?;
+    }
+    Ok((led(&cluster), cluster.tally().get(Rare::Reelected) - before))
+}
+
+#[test]
+fn a_slow_node_that_is_handing_off_is_not_deposed() -> Result<(), Violation> {
+    let harms = [Harm::Starve(60), Harm::DiskTime(100)];
+    assert_eq!(slow_a_crowded_leader(&harms, 4000)?, (0, 0));
+    Ok(())
+}
+
+#[test]
+fn one_that_would_take_too_long_over_it_is() -> Result<(), Violation> {
+    let (led, elections) = slow_a_crowded_leader(&[Harm::Starve(400)], 5000)?;
+    assert!(led == 0 && elections > 300, "{led} are left after {elections} elections");
+    Ok(())
+}
+
 /// The leader's disk takes over twice as long as the best, but not twice as long as the middle one. So
 /// one follower finds it slow, and the other does not.
 fn with_graded_disks() -> Result<(Cluster, NodeId), Violation> {
