@@ -8,3 +8,5 @@ The whole fleet is to run only once a small cluster on the same kind of machine 
 2. The gate: do `peak` and `rush-hour`, 60 s each, then pass with no failed request and no election, and `zone-loss` with no failed request outside the dark zone? It is run again only after a change to the code, and every run is listed here.
 
 Twelve machines answer both, as before.
+
+3. `disrepair` misses its p99 in the city, [mostly by the disk that 54 nodes share](disrepair.md). What is left of that with a disk for each site? It runs on the gate's machines.
