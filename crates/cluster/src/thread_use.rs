@@ -13,6 +13,8 @@ const HALF_LIFE: Duration = ms(1000);
 const SHORTEST: Duration = ms(100);
 /// A thread that runs for this share of the time has a core of its own, as near as matters.
 const OWN_CORE: f32 = 0.5;
+/// One that runs for more of it may be late with the work between its turns too.
+const MOST_WITH_SLACK: f32 = 0.6;
 
 /// What the driver has measured of the node's thread.
 #[derive(Clone, Copy, Debug)]
@@ -26,6 +28,15 @@ pub enum ThreadUse {
         /// The length of the stretch.
         elapsed: Duration,
     },
+    /// The longest turn of such a stretch, by the clock, if the thread ran for well under all of it.
+    Slack(Option<Duration>),
+}
+
+impl ThreadUse {
+    /// For a stretch in which the thread ran for so long.
+    pub fn slack(running: Duration, elapsed: Duration, longest_turn: Duration) -> Self {
+        Self::Slack((running < elapsed.mul_f32(MOST_WITH_SLACK)).then_some(longest_turn))
+    }
 }
 
 /// How the thread spent the recent stretches in which it may have been late.
@@ -34,6 +45,7 @@ pub(crate) struct LateTurns {
     running_s: f32,
     elapsed_s: f32,
     at: Instant,
+    longest_with_slack: Option<Duration>,
 }
 
 impl LateTurns {
@@ -44,6 +56,14 @@ impl LateTurns {
             self.running_s = self.running_s * kept + running.as_secs_f32();
             self.elapsed_s = self.elapsed_s * kept + elapsed.as_secs_f32();
         }
+    }
+
+    pub(crate) fn record_slack(&mut self, longest_turn: Option<Duration>) {
+        self.longest_with_slack = longest_turn;
+    }
+
+    pub(crate) fn longest_with_slack(&self) -> Option<Duration> {
+        self.longest_with_slack
     }
 
     pub(crate) fn were_own_work(&self) -> bool {

@@ -6,7 +6,8 @@
 //! load. The Swift congestion control scales its target with the window for a similar reason.
 //!
 //! **Calls are held back only for a delay that fewer calls would shorten.** A slow disk syncs many calls as
-//! quickly as a few, so a stream needs more of them under way to keep its rate. See `journal/a-slow-disk-is-no-queue.md`.
+//! quickly as a few, so a stream needs more of them under way to keep its rate. The same goes for a thread that a
+//! hypervisor wakes late, but that then soon ends its work. See `journal/a-slow-disk-is-no-queue.md`.
 
 use std::ops::RangeInclusive;
 use std::time::Duration;
@@ -30,8 +31,10 @@ const TURNS_PER_SYNC: u32 = 2;
 /// The longest waits that a node has measured in one period.
 #[derive(Clone, Copy, Debug)]
 pub struct Delays {
-    /// For its thread, or in its admission queue.
+    /// For its thread's work, or in its admission queue.
     pub thread: Duration,
+    /// For its thread, whatever the cause.
+    pub lateness: Duration,
     /// For a follower's vote, or beyond the usual for its own sync.
     pub commit: Duration,
     /// The whole wait for its last sync, or for the present one if that is longer.
@@ -41,14 +44,15 @@ pub struct Delays {
 impl Delays {
     /// The longest, whatever its cause.
     pub fn longest(self) -> Duration {
-        self.thread.max(self.commit)
+        self.thread.max(self.lateness).max(self.commit)
     }
 
-    /// The same, without what a slow disk explains.
+    /// The same, without what a slow machine explains.
     pub fn of_load(self) -> Duration {
-        let is_disk = self.sync < STALLED && self.commit <= self.sync * SYNCS_PER_COMMIT;
+        let own = self.sync.max(self.lateness);
+        let is_machine = own < STALLED && self.commit <= own * SYNCS_PER_COMMIT;
         let most = MOST_FOR_DISK.max(self.thread * TURNS_PER_SYNC);
-        if is_disk { self.longest().min(most) } else { self.longest() }
+        if is_machine { self.longest().min(most) } else { self.longest() }
     }
 }
 
@@ -105,12 +109,21 @@ mod tests {
         let size = |delays_ms: [u64; 3]| {
             let [thread, commit, sync] = delays_ms.map(Duration::from_millis);
             let mut window = Window::default();
-            window.update(Delays { thread, commit, sync }.of_load(), 0);
+            window.update(Delays { thread, lateness: thread, commit, sync }.of_load(), 0);
             window.size().next_multiple_of(10)
         };
         assert_eq!([[1, 4, 2], [1, 120, 90], [1, 600, 240]].map(size), [10_000, 4000, 4000]);
         let (stalled, slow_follower, long_turns) = ([1, 500, 500], [1, 100, 2], [50, 100, 100]);
         assert_eq!([stalled, slow_follower, long_turns].map(size), [130, 400, 400]);
+    }
+
+    #[test]
+    fn a_wait_for_a_core_counts_only_as_far_as_the_turns_are_long_unless_it_is_a_stall() {
+        let counted_ms = |delays_ms: [u64; 3]| {
+            let [thread, lateness, commit] = delays_ms.map(Duration::from_millis);
+            Delays { thread, lateness, commit, sync: Duration::ZERO }.of_load().as_millis()
+        };
+        assert_eq!([[2, 60, 100], [20, 60, 100], [2, 300, 0]].map(counted_ms), [10, 40, 300]);
     }
 
     #[test]

@@ -60,6 +60,11 @@ impl OwnPauses {
         self.late_turns.were_own_work()
     }
 
+    /// Its longest recent turn, if its thread has time to spare. Any further lateness is a wait for a core.
+    pub fn longest_turn_with_slack(&self) -> Option<Duration> {
+        self.late_turns.longest_with_slack()
+    }
+
     pub(super) fn late_turns_mut(&mut self) -> &mut LateTurns {
         &mut self.late_turns
     }

@@ -97,10 +97,16 @@ impl ThreadTimes {
     }
 
     /// For how long it ran in that time.
-    pub(super) fn ran_since(self, earlier: Self, elapsed_us: u64) -> Option<ThreadUse> {
+    pub(super) fn ran_since(
+        self,
+        earlier: Self,
+        elapsed_us: u64,
+        longest_turn: Duration,
+    ) -> Option<[ThreadUse; 2]> {
         let running = Duration::from_micros(self.running_us.saturating_sub(earlier.running_us));
         let elapsed = Duration::from_micros(elapsed_us);
-        (self.thread == earlier.thread).then_some(ThreadUse::Ran { running, elapsed })
+        let slack = ThreadUse::slack(running, elapsed, longest_turn);
+        (self.thread == earlier.thread).then_some([ThreadUse::Ran { running, elapsed }, slack])
     }
 
     /// How long an input waited for the thread's work in that time: the chance that it found the

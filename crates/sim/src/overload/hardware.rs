@@ -36,6 +36,8 @@ pub(super) struct Hardware {
     slowness: u64,
     /// When the core is shared, and with how many busy loops.
     crowded: (Range<Micros>, u64),
+    /// When the thread is woken late, and by how much at most.
+    late: (Range<Micros>, Micros),
     /// When the disk finishes nothing.
     stalls: Vec<Range<Micros>>,
     /// When others use the disk too.
@@ -48,7 +50,8 @@ pub(super) struct Hardware {
 impl Hardware {
     pub(super) fn new(seed: u64, slowness: u64) -> Self {
         let (dice, crowded, stalls) = (Dice::new(seed), (0..0, 0), Vec::new());
-        Self { dice, slowness, crowded, stalls, busy_disk: 0..0, slice_left: SLICE, idle_since: 0 }
+        let (late, busy_disk) = ((0..0, 0), 0..0);
+        Self { dice, slowness, crowded, late, stalls, busy_disk, slice_left: SLICE, idle_since: 0 }
     }
 
     pub(super) fn slowness(&self) -> u64 {
@@ -57,6 +60,15 @@ impl Hardware {
 
     pub(super) fn share_core(&mut self, span: Range<Micros>, busy_loops: u64) {
         self.crowded = (span, busy_loops);
+    }
+
+    pub(super) fn wake_late(&mut self, span: Range<Micros>, most: Micros) {
+        self.late = (span, most);
+    }
+
+    /// How long a thread that has ended a turn `now` stays off its core.
+    pub(super) fn sleep(&mut self, now: Micros) -> Micros {
+        if self.late.0.contains(&now) { self.dice.within(0..=self.late.1) } else { 0 }
     }
 
     /// Disks that stall together do not come back in the same instant, so this one may take longer.

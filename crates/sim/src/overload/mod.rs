@@ -37,6 +37,8 @@ fn round_trip_ms(from: usize, to: usize) -> u32 {
 pub enum Trouble {
     /// Each of these nodes shares its core with this many busy loops.
     Starved(Nodes, u64),
+    /// A hypervisor wakes each of these nodes late, by up to this many milliseconds.
+    LateWakeUps(Nodes, u64),
     /// The load rises to this many requests a second.
     Spike(u64),
     /// The disks of these nodes finish nothing.

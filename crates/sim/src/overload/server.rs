@@ -22,6 +22,8 @@ use crate::stopwatch::{USUAL_STEP, stopwatch};
 
 /// A turn begins at least this long after the one before began, as on a busy node that naps.
 const NAP: Micros = MS;
+/// How often the server tells the node whether its thread has time to spare.
+const STRETCH: Micros = 50 * MS;
 /// The server's own bounds on what one turn reads from its peers, and from each stream.
 const MESSAGES_PER_TURN: usize = 8192;
 const CALLS_PER_TURN: usize = 256;
@@ -43,6 +45,7 @@ pub(super) struct Server {
     free_at: Micros,
     wake_at: Micros,
     report: Report,
+    stretch: Stretch,
     counts: Counts,
 }
 
@@ -66,6 +69,14 @@ struct Report {
     work: Micros,
     is_slow: bool,
     write_backlog_bytes: usize,
+}
+
+/// The same, for each [`STRETCH`].
+#[derive(Default)]
+struct Stretch {
+    since: Micros,
+    running: Micros,
+    longest_turn: Micros,
 }
 
 /// The frames, and the results from the disk, that the thread has yet to read.
@@ -98,6 +109,7 @@ impl Server {
             free_at: 0,
             wake_at: Micros::MAX,
             report: Report::default(),
+            stretch: Stretch::default(),
             counts: Counts::default(),
         }
     }
@@ -178,9 +190,25 @@ impl Server {
 
         (self.report.turns, self.report.work) = (self.report.turns + 1, self.report.work + work);
         (self.free_at, self.wake_at) = (end.max(start + NAP), Micros::MAX);
+        self.report_slack(work, start..end);
         let unread = self.streams.values().filter_map(Stream::readable_at);
         let unread = unread.chain((!self.inbox.inputs.is_empty()).then_some(start));
-        self.wake_by(unread.fold(self.node.next_deadline().0, Micros::min), agenda);
+        let next = unread.fold(self.node.next_deadline().0, Micros::min);
+        if next > start {
+            self.free_at += self.hardware.sleep(end);
+        }
+        self.wake_by(next, agenda);
+    }
+
+    fn report_slack(&mut self, work: Micros, turn: std::ops::Range<Micros>) {
+        let Stretch { since, running, longest_turn } = &mut self.stretch;
+        (*running, *longest_turn) = (*running + work, (turn.end - turn.start).max(*longest_turn));
+        if turn.end >= *since + STRETCH {
+            let [running, elapsed, longest_turn] =
+                [*running, turn.end - *since, *longest_turn].map(Duration::from_micros);
+            self.node.handle_thread_use(node::ThreadUse::slack(running, elapsed, longest_turn));
+            self.stretch = Stretch { since: turn.end, ..Stretch::default() };
+        }
     }
 
     /// Returns the CPU time that it took, as do the two methods that take output.

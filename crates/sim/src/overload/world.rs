@@ -162,6 +162,9 @@ impl Overload {
             Trouble::Starved(nodes, busy_loops) if nodes.contains(node) => {
                 hardware.share_core(self.trouble_span(), busy_loops);
             }
+            Trouble::LateWakeUps(nodes, most_ms) if nodes.contains(node) => {
+                hardware.wake_late(self.trouble_span(), most_ms * MS);
+            }
             Trouble::StalledDisks(nodes) if nodes.contains(node) => {
                 hardware.stall_disk(self.trouble_span());
             }

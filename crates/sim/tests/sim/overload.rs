@@ -130,6 +130,13 @@ fn a_slight_slowdown_of_all_nodes_fails_no_request() {
     Story(Overload::new(Trouble::Starved(first(9), 3), 5000), limits).passes();
 }
 
+/// Their threads have time to spare, so holding calls back would hurry nothing.
+#[test]
+fn nodes_that_are_woken_late_keep_their_rate() {
+    let load = Overload::new(Trouble::LateWakeUps(first(9), 45), 10_000);
+    Story(load, Limits { normal_after_ms: 1000, ..USUAL }).passes();
+}
+
 #[test]
 fn a_spike_is_served_at_capacity_and_leaves_no_backlog() {
     spike().passes();
