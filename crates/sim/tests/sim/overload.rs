@@ -134,7 +134,8 @@ fn a_slight_slowdown_of_all_nodes_fails_no_request() {
 #[test]
 fn nodes_that_are_woken_late_keep_their_rate() {
     let load = Overload::new(Trouble::LateWakeUps(first(9), 45), 10_000);
-    Story(load, Limits { normal_after_ms: 1000, ..USUAL }).passes();
+    let load = Overload { requests_per_s: 20_000, ..load };
+    Story(load, Limits { goodput: (15_000, 10), normal_after_ms: 10_500, ..USUAL }).passes();
 }
 
 #[test]
