@@ -10,3 +10,4 @@ The whole fleet is to run only once a small cluster on the same kind of machine 
 Twelve machines answer both, as before.
 
 3. `disrepair` misses its p99 in the city, [mostly by the disk that 54 nodes share](disrepair.md). What is left of that with a disk for each site? It runs on the gate's machines.
+4. Does the mended window keep a busy site's rate while its nodes are stopped at random? Our one machine was too crowded to tell, so the gate's machines compare the two builds first.
