@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result};
 use edgeward_api::{CreatePartitionRequest, Error, Fate, Reason, call::Request};
 use edgeward_history::Key;
+use futures_util::future::OptionFuture;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use tokio::sync::Semaphore;
 
@@ -39,11 +40,17 @@ pub(crate) fn turns(plan: &Plan, machines: usize, cores: usize) -> Option<Arc<Se
 /// leader has left meanwhile, so that every run begins alike.
 pub(crate) async fn set_up(generator: Rc<Generator>) -> Result<()> {
     let generator = &*generator;
-    for_each_partition(generator, 0, SMALL_AT_ONCE, |number| {
+    let create = |number| {
         let (keyspace, partition) = wire::address(&generator.plan, number);
         let request =
             CreatePartitionRequest { keyspace, partition, site: generator.site_name().into() };
         place(generator, number, Request::CreatePartition(request))
+    };
+    // Until an answer has named the site's leader, the SDK spreads its calls over the spare nodes too.
+    let first = own_partitions(generator, 0).first().copied();
+    OptionFuture::from(first.map(create)).await.transpose()?;
+    for_each_partition(generator, 0, SMALL_AT_ONCE, |number| async move {
+        if Some(number) == first { Ok(()) } else { create(number).await }
     })
     .await?;
     for_each_partition(generator, 0, BULKY_AT_ONCE, |number| fill(generator, number)).await?;
@@ -178,13 +185,18 @@ async fn for_each_partition<F: Future<Output = Result<()>>>(
     at_once: usize,
     task: impl Fn(u32) -> F,
 ) -> Result<()> {
-    let plan = &generator.plan;
-    let is_ours = |&number: &u32| generator.serves(number, plan.partition(number).home_at(at_us));
-    let mut numbers: Vec<_> = plan.numbers().filter(is_ours).collect();
-    numbers.sort_by_key(|&number| plan.partition(number).fill_bytes.is_none());
+    let numbers = own_partitions(generator, at_us);
     let (_turn, at_once) = match &generator.desk.turns {
         Some(turns) => (Some(turns.acquire().await?), at_once * MORE_IN_A_TURN),
         None => (None, at_once),
     };
     stream::iter(numbers).map(Ok).try_for_each_concurrent(at_once, task).await
+}
+
+fn own_partitions(generator: &Generator, at_us: u64) -> Vec<u32> {
+    let plan = &generator.plan;
+    let is_ours = |&number: &u32| generator.serves(number, plan.partition(number).home_at(at_us));
+    let mut numbers: Vec<_> = plan.numbers().filter(is_ours).collect();
+    numbers.sort_by_key(|&number| plan.partition(number).fill_bytes.is_none());
+    numbers
 }
