@@ -39,7 +39,7 @@ Ordinary collection leaves a file of values alone until half of it is dead, and 
 The log cannot be cut inside a segment, so a still one writes empty batches, which every release reads.
 
 **What went wrong.** The first test on real nodes waited for ever. A record about the node itself, such as a new catalog, changes no partition, so an idle node made no checkpoint for it,
-and its segment was never cut. Such a node now makes one after 30 s. The empty batches also counted as a busy log, and the segments grew with each purge, until they were cut as they filled.
+and its segment was never cut. The first mend made one after 30 s of stillness, and the test passed. It failed one run in seven: a node logs the time every 20 s, so that rule never fired. A purge now asks for its checkpoints. The empty batches also counted as a busy log, and the segments grew with each purge, until they were cut as they filled.
 
 ## What it costs
 

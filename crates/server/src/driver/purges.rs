@@ -14,6 +14,8 @@ const RECORD: &str = "purged";
 const FIRST_USE: &str = "used";
 /// The log and the engine.
 const PARTS: usize = 2;
+/// An idle node logs records about itself, such as the time, and makes no checkpoint for them unless it is asked.
+const ASK_EVERY: Duration = Duration::from_secs(5);
 
 pub(super) struct Purges {
     record: PathBuf,
@@ -27,6 +29,7 @@ struct Purge {
     began: (Instant, u64),
     ends: Receiver<()>,
     parts_done: usize,
+    asked_at: Instant,
 }
 
 impl Purges {
@@ -69,10 +72,16 @@ impl Purges {
         None
     }
 
+    pub(super) fn wants_checkpoint(&mut self) -> bool {
+        let due = self.running.as_mut().filter(|it| it.asked_at.elapsed() >= ASK_EVERY);
+        due.map(|it| it.asked_at = Instant::now()).is_some()
+    }
+
     fn begin_if_due(&mut self, now_ms: u64) -> Option<[Sender<()>; PARTS]> {
         (self.due_at <= Instant::now()).then(|| {
             let (done, ends) = mpsc::channel();
-            self.running = Some(Purge { began: (Instant::now(), now_ms), ends, parts_done: 0 });
+            let now = Instant::now();
+            self.running = Some(Purge { began: (now, now_ms), ends, parts_done: 0, asked_at: now });
             [done.clone(), done]
         })
     }

@@ -50,6 +50,7 @@ pub struct Disk {
     condemnation: Option<String>,
     /// `None` until the driver has said.
     free_bytes: Option<u64>,
+    is_checkpoint_wanted: bool,
 }
 
 /// One partition's part of the disk.
@@ -155,7 +156,25 @@ impl Disk {
         let wal = WalBuffer::new(Position::default(), 0);
         let (dead_rows, distrust, failure, condemnation, free_bytes) = Default::default();
         let engine = Engine::new();
-        Self { wal, engine, dead_rows, distrust, failure, condemnation, free_bytes }
+        Self {
+            wal,
+            engine,
+            dead_rows,
+            distrust,
+            failure,
+            condemnation,
+            free_bytes,
+            is_checkpoint_wanted: false,
+        }
+    }
+
+    /// Asks that the log be cut even if no partition has changed.
+    pub fn wish_for_checkpoint(&mut self) {
+        self.is_checkpoint_wanted = true;
+    }
+
+    pub(crate) fn take_wish_for_checkpoint(&mut self) -> bool {
+        std::mem::take(&mut self.is_checkpoint_wanted)
     }
 
     /// The log has been replayed, and is continued from `found`.

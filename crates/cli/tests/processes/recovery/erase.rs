@@ -69,6 +69,11 @@ async fn no_disk_has_an_erased_value_after_the_deadline() {
         cluster.until_metric(*node, "purged_until_seconds", |it| it > erased_s as f64);
     }
     assert_eq!(secrets.each_ref().map(|it| on_disks(it)).concat(), Vec::<PathBuf>::new());
+    // An idle node logs the time every 20 s, which changes no partition and must hold no purge up.
+    let idle_s = unix_ms() / 1000;
+    for node in &nodes {
+        cluster.until_metric(*node, "purged_until_seconds", |it| it > (idle_s + 20) as f64);
+    }
     assert!(!on_disks(&kept).is_empty() && text(&bob, "home").await == Some(kept.clone()));
     let fed = run(&cluster, 0, "edgeward feed local analytics --count 6 --until-idle 20s");
     assert!(fed.contains("gap") && secrets.iter().all(|it| !fed.contains(&it[..16])), "{fed}");
