@@ -33,6 +33,25 @@ fn a_trade_applies_whole_or_says_why_not() {
     assert!(!run(&cluster, 0, "edgeward ls local").contains("nobody"));
 }
 
+/// The first call is as a node of the last release would take it.
+#[test]
+fn below_level_4_a_repeat_that_chooses_a_decider_gets_the_result_of_a_call_that_lost_its_choice() {
+    let cluster = TestCluster::running(1, &["--pretend-level", "3"]);
+    let (pay, id) = (
+        "trade 'local/ada: add gold -7' 'local/bob: add gold 7'",
+        edgeward_client::RequestId::generate(),
+    );
+    check_with_refusals(
+        &cluster,
+        &[
+            (&format!("{pay} --request-id {id}"), 0, "Done"),
+            (&format!("{pay} --request-id {id} --decider local/bob"), 0, "Done"),
+            (&format!("{pay} --decider local/bob"), 1, "level 4"),
+        ],
+    );
+    assert_eq!(run(&cluster, 0, "edgeward get local/bob gold"), "7\n");
+}
+
 #[test]
 fn a_match_cannot_decide_for_a_name_that_outlasts_it() {
     let cluster = TestCluster::running(1, &[]);

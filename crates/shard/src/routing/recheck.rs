@@ -186,8 +186,10 @@ fn refuse(key: RequestKey, failure: Failure, traffic: &mut Traffic, view: View) 
             traffic.fail(key, Failure::Finished, view);
         }
         Operation::Trade(trade)
-            if matches!(failure, Failure::NoSuchKeyspace(_) | Failure::NoVersionsYet)
-                && !trade.only_reads() =>
+            if matches!(
+                failure,
+                Failure::NoSuchKeyspace(_) | Failure::NoVersionsYet | Failure::NeedsLevelFour
+            ) && !trade.only_reads() =>
         {
             traffic.for_router().push_back(ForRouter::Trade(TradeEvent::Refused(key, failure)));
         }

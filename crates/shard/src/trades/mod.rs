@@ -65,7 +65,9 @@ impl Trades {
     ) {
         let Some(pending) = traffic.requests_mut().get_mut(key) else { return };
         pending.stage_timer().enter(Stage::Replication, view.now());
-        let Operation::Trade(trade) = pending.operation().clone() else { return };
+        let Operation::Trade(mut trade) = pending.operation().clone() else { return };
+        // A node of level 3 ignores the choice, and may have made the trade with its usual decider.
+        trade.decider.take_if(|_| refusal == Some(Failure::NeedsLevelFour));
         if let Err(rejection) = edgeward_schema::trade::check(&trade, view.catalog().level) {
             return traffic.fail(key, Failure::Rejected(rejection), view);
         }

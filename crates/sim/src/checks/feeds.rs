@@ -82,13 +82,13 @@ impl Feeds {
         let Some(past) = self.partitions.get_mut(&id) else { return };
         let is_owed = self.owed.contains_key(&past.keyspace);
         let mut made = Made { is_owed, ..Made::default() };
+        let mut erased = None;
         // The expiry with which a write begins is a version of its own.
         if let Command::Write { id, body, clock } = command {
             past.apply(&Command::Tick(*clock), Made { is_owed, ..Made::default() });
             made.author = body.author().cloned();
-            if let Ok(Write::Erase { .. }) = body.decode() {
-                past.erased.insert(past.shadow.sight.version);
-            }
+            erased = matches!(body.decode(), Ok(Write::Erase { .. }))
+                .then_some(past.shadow.sight.version);
             if let Ok(Write::Trade { step, .. }) = body.decode() {
                 made.is_trade = true;
                 match *step {
@@ -101,6 +101,9 @@ impl Feeds {
             }
         }
         past.apply(command, made);
+        // One that has taken effect has made a version, unless it found a match that had finished.
+        let (version, is_finished) = (past.shadow.sight.version, past.shadow.state().is_finished());
+        past.erased.extend(erased.filter(|it| version > *it || is_finished));
     }
 
     /// A consumer has been given these records of one partition.
