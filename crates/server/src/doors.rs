@@ -11,7 +11,7 @@ use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
-use std::task::{Context, Poll};
+use std::task::{Context, Poll, Waker};
 
 use futures_util::future::BoxFuture;
 use prometheus_client::metrics::gauge::Gauge;
@@ -23,6 +23,8 @@ const MOST_THREADS: usize = 4;
 const LEAST_CORES_FOR_ANNEX: usize = 4;
 /// On a core that it shares with the node's thread, one of these gets a quarter of the time.
 const NICENESS: i32 = 5;
+const READING: usize = 0;
+const WRITING: usize = 1;
 
 /// It leaves the node a core, if there are two.
 pub(crate) fn runtime() -> io::Result<Runtime> {
@@ -77,6 +79,8 @@ pub(crate) struct Movable {
     stream: Option<TcpStream>,
     room: Room,
     home: Home,
+    /// Who last waited to read, and to write. A runtime forgets them when the socket leaves it.
+    waiting: [Waker; 2],
 }
 
 impl Home {
@@ -99,7 +103,8 @@ impl Home {
     }
 
     pub(crate) fn keep(&self, stream: TcpStream) -> Movable {
-        Movable { stream: Some(stream), room: Room::Doors, home: self.clone() }
+        let waiting = [Waker::noop().clone(), Waker::noop().clone()];
+        Movable { stream: Some(stream), room: Room::Doors, home: self.clone(), waiting }
     }
 
     fn spawn_pinned(self, task: BoxFuture<'static, ()>) {
@@ -131,15 +136,15 @@ impl Home {
 }
 
 impl Movable {
-    fn stream(&mut self, cx: &Context<'_>) -> io::Result<Pin<&mut TcpStream>> {
+    fn stream(&mut self, side: usize, cx: &Context<'_>) -> io::Result<Pin<&mut TcpStream>> {
+        self.waiting[side].clone_from(cx.waker());
         if let (room, Some(runtime)) = self.home.place()
             && room != self.room
         {
             let _inside = runtime.enter();
             let stream = self.stream.take().map(|it| TcpStream::from_std(it.into_std()?));
             (self.room, self.stream) = (room, stream.transpose()?);
-            // The other direction may have been waiting for the old runtime.
-            cx.waker().wake_by_ref();
+            self.waiting.iter().for_each(Waker::wake_by_ref);
         }
         self.stream.as_mut().map(Pin::new).ok_or_else(|| io::ErrorKind::NotConnected.into())
     }
@@ -151,7 +156,7 @@ impl AsyncRead for Movable {
         cx: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        self.stream(cx)?.poll_read(cx, buffer)
+        self.stream(READING, cx)?.poll_read(cx, buffer)
     }
 }
 
@@ -161,7 +166,7 @@ impl AsyncWrite for Movable {
         cx: &mut Context<'_>,
         bytes: &[u8],
     ) -> Poll<io::Result<usize>> {
-        self.stream(cx)?.poll_write(cx, bytes)
+        self.stream(WRITING, cx)?.poll_write(cx, bytes)
     }
 
     fn poll_write_vectored(
@@ -169,7 +174,7 @@ impl AsyncWrite for Movable {
         cx: &mut Context<'_>,
         slices: &[io::IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
-        self.stream(cx)?.poll_write_vectored(cx, slices)
+        self.stream(WRITING, cx)?.poll_write_vectored(cx, slices)
     }
 
     fn is_write_vectored(&self) -> bool {
@@ -177,11 +182,11 @@ impl AsyncWrite for Movable {
     }
 
     fn poll_flush(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
-        self.stream(cx)?.poll_flush(cx)
+        self.stream(WRITING, cx)?.poll_flush(cx)
     }
 
     fn poll_shutdown(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
-        self.stream(cx)?.poll_shutdown(cx)
+        self.stream(WRITING, cx)?.poll_shutdown(cx)
     }
 }
 
@@ -191,6 +196,33 @@ mod tests {
     use tokio::net::TcpListener;
 
     use super::*;
+
+    #[tokio::test]
+    async fn a_write_that_moves_the_socket_wakes_its_reader() {
+        struct Bell(AtomicBool);
+        impl std::task::Wake for Bell {
+            fn wake(self: Arc<Self>) {
+                self.0.store(true, Relaxed);
+            }
+        }
+        let is_apart = Gauge::default();
+        let home =
+            Home::at_the_doors_of(Inside::of_this_runtime(Some(&Handle::current()), &is_apart));
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let _client = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+        let mut stream = home.keep(listener.accept().await.unwrap().0);
+        home.move_in();
+        stream.write_u8(0).await.unwrap();
+
+        let bell = Arc::new(Bell(false.into()));
+        let (waker, mut byte) = (Waker::from(bell.clone()), [0]);
+        let (mut reader, mut buffer) = (Context::from_waker(&waker), ReadBuf::new(&mut byte));
+        assert!(Pin::new(&mut stream).poll_read(&mut reader, &mut buffer).is_pending());
+        assert!(!bell.0.load(Relaxed));
+        is_apart.set(1);
+        stream.write_u8(0).await.unwrap();
+        assert!(bell.0.load(Relaxed));
+    }
 
     #[tokio::test]
     async fn a_servers_connection_follows_the_node_and_needs_no_runtime_that_it_has_left() {
