@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import threading
 from collections.abc import Iterator
 from dataclasses import dataclass
 
@@ -55,15 +56,21 @@ class Feed:
     """One consumer. Its group gets every change at least once, in order within each partition."""
 
     def __init__(self, native: _native.Feed) -> None:
-        self._native = native
+        self._native, self._turn = native, threading.Lock()
+        self._last: list[FeedRecord] | None = None
 
     def next(self, *, timeout: float | None = None) -> list[FeedRecord]:
         """The next batch. The last one comes again, unless `ack` was called. A `TimeoutError` loses nothing."""
-        return self._native.next(timeout)
+        with self._turn:
+            self._last = None
+            self._last = self._native.next(timeout)
+            return self._last
 
-    def ack(self) -> None:
-        """Says that the last batch has been dealt with."""
-        self._native.ack()
+    def ack(self, batch: list[FeedRecord]) -> None:
+        """Says that the last batch has been dealt with. An earlier one comes again, so give each thread its own feed."""
+        with self._turn:
+            if batch is self._last:
+                self._native.ack()
 
     def close(self) -> None:
         """Waits a moment for the nodes to hear what was acknowledged, and gives the rest back to the group."""
@@ -72,8 +79,9 @@ class Feed:
     def __iter__(self) -> Iterator[FeedRecord]:
         """Acknowledges each batch once the loop's body has finished with its last record."""
         while True:
-            yield from self.next()
-            self.ack()
+            batch = self.next()
+            yield from batch
+            self.ack(batch)
 
     def __enter__(self) -> Feed:
         return self

@@ -104,12 +104,20 @@ class Sdk(unittest.TestCase):
         with self.client.feed("fed", "tools") as feed:
             first = feed.next()
             self.assertEqual([(it.event, it.edits[0].value) for it in first], [("change", b"1")])
-            self.assertEqual(feed.next(), first)
-            feed.ack()
+            second = feed.next()
+            feed.ack(first)
+            third = feed.next()
+            self.assertEqual([second, third], [first, first])
+            feed.ack(third)
             self.assertRaises(TimeoutError, feed.next, timeout=0.01)
             ada.put("gold", "2")
             self.assertEqual([it.version for it in feed.next()], [first[0].version + 1])
         self.assertRaises(RuntimeError, feed.next)
+
+    def test_another_thread_closes_a_worker_that_waits(self) -> None:
+        timers = self.client.timers("local", "idle")
+        threading.Timer(0.05, timers.close).start()
+        self.assertRaises(RuntimeError, list, timers)
 
     def test_ctrl_c_and_a_close_end_a_wait(self) -> None:
         threading.Timer(0.05, signal.raise_signal, [signal.SIGINT]).start()
