@@ -27,6 +27,8 @@ A wrong guess: that a trade's `partners` are only the parts that write. They are
 | Compare with the next full backup | It is exact, but the usual case is a cheat of the last hour, which has none |
 | **A partition's next record follows on, or else its version now is the trail's** | Built. It costs one read of each partition. A whole restore's seal is such a next record, so a second rewind needs no other proof |
 
+A change of expiry makes no version, so the recorder's lag must be past T as well. A lag that could not be told once counted as 1 s, which brought back a cancelled expiry after a node's restart.
+It is now asked for 20 s, twice a restart's silence, and is then a doubt. Only a named partition's own later record stands in for it.
 A partition answers only while no trade holds a key to change it, which also tells a part that changed nothing from one that is yet to come.
 The guard of a restore in place compares sums of trades, so the feed now gives the true sum. The roll after a lost zone had made one up.
 
@@ -51,6 +53,7 @@ It needed no ten minutes: following a second keyspace later was enough. And a gr
 | **Say at which version the part took its keys** | Built: `held_for`. It replaces the table of each key's first touch, and lets a lowered partition take grafts |
 
 Comparing the sums where nothing was missing refused two rewinds in six under load, since a name keeps its sum from an earlier life, and a backup may lack it.
+Leaving a name's first sum uncompared went too far: a `state` can stand for trades whose records are gone. That sum must now be explained, unless it is from the start of a life.
 With right clocks every hold is from before the moment, so nothing more is lowered. The old rule kept a trade without what it had read in the very first of 1,000 skewed histories.
 
 ## What is left

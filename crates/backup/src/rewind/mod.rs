@@ -40,6 +40,8 @@ use crate::{Admin, Backup, Manifest, Place, Restored, Target, Trail};
 
 /// For how long it waits for a recorder to save what the partitions had when they were asked.
 const RECORDER_TIME: Duration = Duration::from_secs(10);
+/// The same once the cluster has failed to say how far that has come, as it does for 10 s after a node's restart.
+const RECORDER_TIME_IN_TROUBLE: Duration = Duration::from_secs(20);
 const PAUSE: Duration = Duration::from_millis(100);
 
 /// Keyspaces as they were at one moment.
@@ -99,8 +101,13 @@ impl Rewind {
             past.ask(admin, target, &mut moment).await?;
         }
         for past in &mut keyspaces {
-            past.await_recorder(admin).await?;
+            let is_recorded = past.await_recorder(admin).await?;
             past.survey(target, &mut moment, &progress).await?;
+            // A partition's version does not show that its expiry has changed.
+            if !is_recorded && !moment.is_passed_by(&past.name, &target.partitions) {
+                let name = &past.name;
+                past.doubts.push(format!("the recorder of {name} may have yet to reach that time"));
+            }
         }
         let is_wanted = |it: &Name| {
             target.wants(&it.partition) && keyspaces.iter().any(|past| past.name == it.keyspace)
@@ -186,6 +193,23 @@ async fn choose(
     Ok((keyspaces, absent))
 }
 
+/// Waits for a recorder to reach the present. Returns whether any lag put it past the moment that is now `age` old.
+async fn await_lag(age: Duration, mut lag: impl AsyncFnMut() -> Option<Duration>) -> bool {
+    let (began, mut patience, mut is_past) = (Instant::now(), RECORDER_TIME, false);
+    loop {
+        let waited = began.elapsed();
+        match lag().await {
+            Some(lag) if lag <= waited => return true,
+            Some(lag) => is_past |= lag <= waited + age,
+            None => patience = RECORDER_TIME_IN_TROUBLE,
+        }
+        if waited > patience {
+            return is_past;
+        }
+        sleep(PAUSE).await;
+    }
+}
+
 impl Past {
     fn name_of(&self, partition: &Bytes) -> Name {
         Name { keyspace: self.name.clone(), partition: partition.clone() }
@@ -235,25 +259,14 @@ impl Past {
         Ok(())
     }
 
-    async fn await_recorder(&mut self, admin: &Admin) -> Result<()> {
+    /// Returns false if the cluster is there, and has not said that the recorder is past the moment.
+    async fn await_recorder(&self, admin: &Admin) -> Result<bool> {
         let Some(label) = self.trail.label().await?.filter(|_| self.zones.is_some()) else {
-            return Ok(());
+            return Ok(true);
         };
-        let (feed, began) = (admin.client.feed(&*self.name, label.group), Instant::now());
-        let lag = loop {
-            // With a zone away nothing says how far it has come, so it gets its usual time.
-            let lag = feed.lag().await.unwrap_or(RECORDER_TIME / 10);
-            if lag < began.elapsed() || began.elapsed() > RECORDER_TIME {
-                break lag;
-            }
-            sleep(PAUSE).await;
-        };
-        // A partition's version does not show that its expiry has changed.
-        if lag > began.elapsed() && unix_ms().saturating_sub(lag.as_millis() as u64) < self.as_of_ms
-        {
-            self.doubts.push(format!("the recorder of {} has yet to reach that time", self.name));
-        }
-        Ok(())
+        let feed = admin.client.feed(&*self.name, label.group);
+        let age = Duration::from_millis(unix_ms().saturating_sub(self.as_of_ms));
+        Ok(await_lag(age, async || feed.lag().await.ok()).await)
     }
 
     async fn survey(

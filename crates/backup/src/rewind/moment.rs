@@ -12,6 +12,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use bytes::Bytes;
 use edgeward_client::api::FeedRecord;
 use edgeward_client::api::edit::Kind;
 use edgeward_client::api::feed_record::{Event, Partner};
@@ -51,6 +52,10 @@ pub(super) struct Course {
     versions: BTreeMap<u64, u64>,
     /// The first late version that changes all keys.
     first_wipe: Option<u64>,
+    /// The first version after its backup whose keys the feed gave in full, which stands for changes that it did not give.
+    first_state: Option<u64>,
+    /// The first after its backup whose change found it empty.
+    first_birth: Option<u64>,
     /// The sums of its trades before and after its backup, and each later version that tells them.
     sums: BTreeMap<u64, (Option<u64>, u64)>,
     grafts: BTreeSet<u64>,
@@ -154,6 +159,18 @@ impl Moment {
             });
             trade.partitions = [partners, vec![partition]].concat();
         }
+    }
+
+    /// Whether some partitions are named, and each has a late record, which the feed gave after all its earlier ones.
+    /// No record speaks for a whole keyspace, which may have had a partition of which nothing else is left.
+    pub(super) fn is_passed_by<'a>(
+        &self,
+        keyspace: &Arc<str>,
+        partitions: impl IntoIterator<Item = &'a Bytes>,
+    ) -> bool {
+        let name = |it: &Bytes| Name { keyspace: keyspace.clone(), partition: it.clone() };
+        let mut courses = partitions.into_iter().map(|it| self.course(&name(it))).peekable();
+        courses.peek().is_some() && courses.all(|it| it.is_some_and(|it| it.limit.is_some()))
     }
 
     /// Lowers and grafts. Returns the trades that may still not be whole among the partitions that are `wanted`.
@@ -271,7 +288,7 @@ fn spread(mut marks: Vec<bool>, edges: &BTreeSet<(usize, usize)>) -> Vec<bool> {
 impl Course {
     fn new(name: Name) -> Self {
         let (base, live, limit, is_restored, early, lost) = Default::default();
-        let (versions, first_wipe, sums, grafts) = Default::default();
+        let (versions, first_wipe, first_state, first_birth, sums, grafts) = Default::default();
         Self {
             name,
             base,
@@ -282,6 +299,8 @@ impl Course {
             lost,
             versions,
             first_wipe,
+            first_state,
+            first_birth,
             sums,
             grafts,
         }
@@ -295,6 +314,12 @@ impl Course {
 
     fn note_sum(&mut self, record: &FeedRecord) {
         let Some(sum) = record.trades_sum.filter(|_| record.version > self.base) else { return };
+        let lower = |it: &mut Option<u64>| *it = it.iter().copied().chain([record.version]).min();
+        match record.event() {
+            Event::State => lower(&mut self.first_state),
+            Event::Change if record.was_empty => lower(&mut self.first_birth),
+            _ => {}
+        }
         if record.event() == Event::Change {
             // An old transfer's share is not known.
             let is_known = begins_afresh(record) || !record.partners.is_empty();
@@ -307,8 +332,11 @@ impl Course {
 
     /// Whether it has, within its limit, some trade that is neither in its backup nor among its records.
     fn has_unread_trades(&self) -> bool {
-        // A name that its backup lacks may have the sum of a life that ended before that.
-        let mut last = (self.lost > 0).then_some((0, 0));
+        // A name that its backup lacks may have the sum of a life that ended before that. But a gap may have taken
+        // trades, and a state brings their effects, unless the first sum is from the start of a life.
+        let has_state = self.first_state.is_some_and(|it| self.is_within(it));
+        let has_birth = self.first_birth == self.sums.keys().next().copied();
+        let mut last = (self.lost > 0 || has_state && !has_birth).then_some((0, 0));
         self.sums.iter().take_while(|it| self.is_within(*it.0)).any(
             |(&version, &(before, after))| {
                 let differs = |(at, sum)| before != Some(sum) && !self.has_read(at + 1, version);

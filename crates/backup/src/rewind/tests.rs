@@ -249,10 +249,66 @@ fn a_part_that_a_gap_has_swallowed_is_not_taken_for_one_that_changed_nothing() {
     };
     let (event, partition) = (Event::Gap.into(), name(0).partition);
     let gap = FeedRecord { event, partition, version: 1, ..FeedRecord::default() };
-    let mut records = [&[gap, state], &world.records[1..]].concat();
-    assert_eq!(world.rewind(&records, 20), None);
-    records.pop();
-    assert_eq!(world.rewind(&records, 20), None, "even if no part has a record");
+    for first in [vec![state.clone()], vec![gap, state]] {
+        let mut records = [&first, &world.records[1..]].concat();
+        assert_eq!(world.rewind(&records, 20), None);
+        records.pop();
+        assert_eq!(world.rewind(&records, 20), None, "even if no part has a record");
+    }
+}
+
+#[test]
+fn a_state_needs_its_sum_explained_unless_the_trail_has_the_start_of_its_life() {
+    for (is_missing, state_ms) in [(true, 15), (false, 15), (true, 25)] {
+        let mut world = World::default();
+        world.versions[0] = (5, 77);
+        world.apply((1, (0, 0), Some(1)), 10, 1);
+        world.apply((2, (0, 1), None), state_ms, 1);
+        world.apply((3, (1, 0), Some(0)), 30, 1);
+        world.records[0].was_empty = !is_missing;
+        let (event, trades_sum) = (Event::State.into(), Some(world.versions[0].1));
+        let state = FeedRecord { event, trades_sum, time_ms: 0, ..world.records[1].clone() };
+        let mut moment = Moment::new(20);
+        world.records.iter().chain([&state]).for_each(|it| moment.note(&"local".into(), 40, it));
+        let has_doubts = !moment.settle(|_| true).is_empty();
+        assert_eq!(has_doubts, is_missing && state_ms < 20, "{is_missing} {state_ms}");
+    }
+}
+
+#[test]
+fn only_its_own_late_record_shows_that_the_recorder_has_passed_a_partition() {
+    let (mut world, mut moment) = (World::default(), Moment::new(20));
+    world.apply((1, (1, 0), None), 10, 1);
+    world.apply((2, (0, 0), None), 30, 1);
+    world.records.iter().for_each(|it| moment.note(&"local".into(), 40, it));
+    let is_passed = |named: &[usize]| {
+        let named = Vec::from_iter(named.iter().map(|it| name(*it).partition));
+        moment.is_passed_by(&"local".into(), &named)
+    };
+    assert_eq!([&[0][..], &[0, 1], &[0, 2], &[]].map(is_passed), [true, false, false, false]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_lag_that_nobody_can_tell_is_no_proof() {
+    // In seconds: the moment's age, when nobody can tell, and for how long the recorder has been stopped.
+    for (age, silence, stopped, is_past) in [
+        (0, 0..0, None, true),
+        (0, 0..15, None, true),
+        (0, 0..15, Some(5), false),
+        (0, 0..99, None, false),
+        (0, 0..0, Some(5), false),
+        (9, 0..15, Some(5), true),
+        (9, 1..99, Some(5), true),
+    ] {
+        let began = Instant::now();
+        let lag = async || {
+            let lag =
+                stopped.map_or(Duration::ZERO, |it| Duration::from_secs(it) + began.elapsed());
+            (!silence.contains(&began.elapsed().as_secs())).then_some(lag)
+        };
+        let said = await_lag(Duration::from_secs(age), lag).await;
+        assert_eq!(said, is_past, "{age} {silence:?} {stopped:?}");
+    }
 }
 
 #[test]
