@@ -59,6 +59,18 @@ The next step would be one task for each socket, with no call inside the process
 the TLS library ranks P-384 first whatever order it is given, and asks a client that began with X25519 to begin again. Peers paid that too. A node now offers only X25519 to whoever has it.
 That, and freeing a quiet player's channel, came after the runs above.
 
+**With quiet cores.** At `cdc00dce`, with three cores a node, two runs gave 24.7 and 24.3 KiB, deliveries of 131 and 170 ms, and a return in 4.9 and 6.0 s. A delivery cost 17 µs, 31% of it in the kernel.
+Counting live allocations by size showed 4 KiB in TLS's read buffer, which only its unbuffered interface could free, and 3.4 KiB in two futures. A quiet socket now keeps no read buffer of
+its own and no idle timer, and its futures are smaller. Those were measured only together. Three runs of the scenario itself, for 25 s with 18,000 players, at `40b68412`:
+
+| the host withheld | KiB a player | delivery p99, ms | write p99, ms | back in, p99, s |
+|---|---|---|---|---|
+| 7.5% | 23.3 | 127 | 19.5 | 3.3 |
+| 0.02% | 23.5 | 69 | 10.6 | 2.7 |
+| 0.02% | 23.2 | 52 | 11.1 | 2.8 |
+
+Delivery still misses its 50 ms. At 17 µs each, 5,000 take three threads 28 ms, after the write's own 10. One task for each socket is still the next step.
+
 **A bug of ours.** A subscription's first step left only when its watcher was first polled, and so after the calls that followed it on the socket. A write could then come before the
 partition had begun to keep changes, and the watch got `changes_gone`. The browser's test found it.
 

@@ -42,6 +42,8 @@ With no feed, a write tests an empty map and an absent pointer a few times. That
 | 4 | 56 | 314, 343 | 9.3, 10.1 | 14.0, 14.8 | 168 |
 
 That is 24, 2 and 9% more, from runs of 10 s. Three such pairs cannot settle a target of 10%. `feed` missed nothing, at a lag p99 of 178 ms and 316 µs.
+A third of the city, with the same load for each node and its disks in memory, ran for 12 s on twelve quiet cores at `cdc00dce`: 355 and 369 µs, 348 and 369, 336 and 374.
+That is 4, 6 and 11% more. The host withheld 11% in the first run of the last pair, and at most 1% in the others. That machine counts no instructions.
 
 ## A partition's own expiry and pin
 
@@ -85,7 +87,11 @@ The price is that a recovery reads the keyspace's whole trail since the backup.
 `scripts/lose-zone` froze a zone of `peak` twice, with the trail on the nodes' disk. Its 30 counters lost at most 0.21 and 0.23 s of writes, and served after 38.9 and 37.6 s, against a target of 30.
 Surveying and rolling took about 18 s, writing 2,780 partitions off and beginning their load 15, and the rest of the load 5. Asking for trade partners took 7 more.
 The second survey no longer waits for what was silent in the first, and 1,000 write-offs are under way at once in place of 64. Neither was measured alone.
-Next to try: read the backup once in place of three times, and ask no partition whose members are all in the silent zone. A bucket has not been measured.
+Timing each step, at 12,000 writes a second on twelve cores, corrected that: of 37.5 s the write-offs took 2, the survey's silent partitions 6 and the load 17.
+Each segment of the backups was loaded alone, and so waited for a creation across zones. All are now one stream, and the zone's own partitions share one wait. Neither was measured alone.
+At the full peak one run then served after 19.7 s, lost 0.06 s, and ended after 26.7 s. Two more, on a host that withheld more CPU, gave no figure: a limit of 75 s on the whole script,
+with the city's start and the backup, ended one with one partition of 2,804 left to load, and the other before its load. Why those were slow is not traced.
+Next to try: read the backup once in place of four times (1.4 s each), and send a large partition's parts without waiting for each. A bucket has not been measured.
 
 ## Terms that were lost in an election
 
