@@ -23,3 +23,4 @@ These designs were built, and are not in the product. Their commits are in main'
 | `6c0ca8c6` | Switches for [an outage's refills, quanta and windows](spaced-refills.md) | They are for measuring |
 | `65b2dbcc`, `060a364a` | [No line for a trade that meets several crowds, and preparing during the read of the decider](shops.md#two-changes-that-were-not-taken) | Neither was measured alone |
 | `a1e925c1`, `8b2a3b57` | Bounds on [the log's bytes and trips](runs/peak-at-cdc00dce.md), and [further options for the guided build](code-order.md) | The first are for measuring, and the second gained under 1% |
+| `daf96151`, `adc4b90e` | [A window that ignores late wake-ups, and a first creation that goes alone](runs/the-gate-for-the-fleet.md) | The first gained nothing, and the second was never built |
