@@ -55,10 +55,14 @@ impl Market {
 
     /// One SDK begins to move an item to the last stall, and another finishes that.
     async fn hand_over(&self, beginner: usize, finisher: usize) -> Result<()> {
-        // With the items of the other stalls, there is one for each pair of four SDKs.
+        // The other stalls have fewer items than there are pairs, so some are put back and go again.
         let turn = self.pairs().position(|it| it == (beginner, finisher)).expect("it is a pair");
-        let (from, to) = (turn % (STALLS - 1), STALLS - 1);
-        let key = key(turn / (STALLS - 1) * STALLS + from);
+        let item = turn % (ITEMS - ITEMS / STALLS);
+        let (from, to) = (item % (STALLS - 1), STALLS - 1);
+        let key = key(item / (STALLS - 1) * STALLS + from);
+        if item != turn {
+            self.stall(to).transfer(key.clone(), &self.stall(from), key.clone()).await?;
+        }
         let begin = Task::Begin { key: key.clone(), to: place(to) };
         let begun = self.sdks[beginner].ask(order(from, 0, 60_000, begin)).await;
         let finish = order(from, 0, 60_000, Task::Finish { dawdle_ms: 0 });
