@@ -86,7 +86,9 @@ async fn recover_with_kills(seed: u64, loses_zone: bool) {
     }
     cluster.zone("z2").into_iter().for_each(|node| cluster.kill(node).unwrap());
     for (keyspace, backup) in KEYSPACES.into_iter().zip(backups) {
-        let flags = format!("--keyspace {keyspace} --from {backup} --empty-if-missing");
+        // The cut may have a ticket, which is refused unasked. The count shows that nothing is lost by it.
+        let flags =
+            format!("--keyspace {keyspace} --from {backup} --empty-if-missing --accept-loss");
         run_with_kills(cluster, &format!("lost restore z2 --confirm z2 {flags}"), rng);
     }
     count().await;
