@@ -13,6 +13,7 @@ Twelve machines answer both, as before. These were each added before its run:
 4. Does the mended window keep a busy site's rate while its nodes are stopped at random? Our one machine was too crowded to tell, so the gate's machines compare the two builds first.
 5. Does `fleet-on-one` reach its end on 32 cores that run nothing else, and where does its set-up spend the time? Ours are shared, so it gets one machine of that size.
 6. Zones of three sites leave a partition nowhere to go when two machines are starved. Do three zones of the fleet's shape and load, with ten sites each, fail requests too? That takes 30 machines, and is not the gate.
+7. That run's build has a change that was dropped, and lacks the others of that day. What does `9cfed9b8` give there? Its run goes in the docs, whether better or worse.
 
 ## The gate
 
