@@ -57,7 +57,8 @@ Spare nodes then took 11 cores and the hubs 5. By reading, an SDK spreads its ca
 
 ## Three full zones
 
-`daf96151` ran `fleet` for its whole 360 s on 30 machines, with seed 9541. [The report](../../docs/results/three-zones.json) and [the figures](../../docs/running/scale.md#what-has-run) are in the docs. It passed every check, and met 4 of the 25 targets.
+`fleet` ran for its whole 360 s on two sets of 30 machines: `daf96151` with seed 9541, and `9cfed9b8` with 9551. Each passed every check, of 80 million operations. [The figures](../../docs/running/scale.md#what-has-run) and [the second's report](../../docs/results/three-zones.json) are in the docs.
+The second set was far quieter, so the two do not compare the builds.
 
 ```sh
 edgeward lab run scenarios/fleet.toml --hosts $HOSTS --index $I --seed 9541 --secrets secrets --out part \
@@ -65,9 +66,11 @@ edgeward lab run scenarios/fleet.toml --hosts $HOSTS --index $I --seed 9541 --se
   --set network.zone_round_trip_ms=0 --set network.site_round_trip_ms=2 --set load.threads=1
 ```
 
-- No request failed before the faults, although one machine lost 31% of its time. These machines were quieter, so it does not show that ten sites cure the gate's failures. Nor did `full-zones`' failures in its first 15 s recur.
-- Nodes gave up a peer 52 times a minute, and held 17 elections, all in one second.
-- **Near moves had a p99 of 4.4 s,** against 0.4 in the whole fleet. We think that those were moves to slow sites, which now wait instead of landing there. That would be the price of the second mend.
-- The same load took 30 cores at first and 44 three minutes later, amid 13,000 repairs a minute. We think that replacing slow followers scatters groups over spare nodes. It is not traced.
-- Of the 221 requests that failed elsewhere, four `local` partitions had all, and one of them 184, for as long as the zone was dark. That is [the known issue](../granted-snapshots.md#what-is-left). Some follows never ended, so those partitions may still have been in the dark zone.
+- **Neither failed a request before the faults.** That does not show that ten sites cure the gate's failures, since no machine lost over 31% of its time. Nor did `full-zones`' failures in its first 15 s recur.
+- The first gave up a peer 52 times a minute, and held 17 elections, all in one second. The second gave up one, and held none.
+- **Near moves had a p99 of 4.4 s in the first,** against 0.4 in the whole fleet. We think that those were moves to slow sites, which now wait instead of landing there. That would be the price of the second mend.
+- The same load took 30 cores and then 44 in the first, amid 13,000 repairs a minute, and 32 and then 36 in the second. We think that replacing slow followers scatters groups over spare nodes. It is not traced.
+- **Both failed requests elsewhere,** 221 and 128, all for four and two `local` partitions of live zones. One in each failed for as long as the other zone was dark. That is [the known issue](../granted-snapshots.md#what-is-left), and it is still not traced. None of the second run's had been moved between zones.
 - The repair did not end. Two zones cannot replace a `regional` partition's third group.
+
+The second run would have been close to the gate, but for those 128. The gate's own failures are unmended, and what machines a run gets is luck.
