@@ -389,6 +389,11 @@ impl Cluster {
         self.settle_by(Self::unsettled)
     }
 
+    /// Like [`Self::settle`], which does not see a home that has listed no name yet.
+    pub(crate) fn settle_with_homes(&mut self) -> Result<(), Violation> {
+        self.settle_by(|it| it.unsettled().or_else(|| it.unsettled_home()))
+    }
+
     /// Like [`Self::recover`], and within the same limits, until further disks may be lost.
     pub(crate) fn recover_from_losses(&mut self) -> Result<(), Violation> {
         (0..self.plan.partitions.len()).try_for_each(|partition| self.put(partition))?;

@@ -3,7 +3,7 @@
 
 use std::collections::BTreeSet;
 
-use edgeward_node::{Phase, Standing};
+use edgeward_node::{Address, Phase, Standing, homes};
 use edgeward_paxos::{Member, PartitionId, Replica};
 use edgeward_topology::{NodeId, Tolerance};
 
@@ -31,6 +31,13 @@ impl Cluster {
             .into_iter()
             .filter(|id| !self.checks.matches.is_unlisted(*id))
             .find_map(|id| self.check_settled(id, well).err().map(|amiss| format!("{id} {amiss}")))
+    }
+
+    pub(crate) fn unsettled_home(&self) -> Option<String> {
+        let numbers = self.plan.directory_partitions..homes::count(&self.catalog);
+        numbers.map(|it| Address::directory(it).id()).find_map(|id| {
+            self.check_settled(id, self.well()).err().map(|amiss| format!("{id} {amiss}"))
+        })
     }
 
     /// A birth with no slot, which [`Self::unsettled`] does not see, whose first floor has a disk that is gone.

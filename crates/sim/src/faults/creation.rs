@@ -38,7 +38,7 @@ impl Cluster {
         for member in members.take(1 + self.plan.tolerance().group_size()) {
             if self.machines[member.node.index()].member == member {
                 self.wipe(member.node);
-                self.settle()?;
+                self.settle_with_homes()?;
             }
             if self.first_members().is_some() {
                 return self.recover();
