@@ -47,3 +47,4 @@ What checks and measurements found, each on the commit that it names.
 - [`peak` and `rush-hour` at `cdc00dce`](peak-at-cdc00dce.md): eight whole runs, where the disk's bytes go, and what fewer would gain.
 - [A disk and cores for each site](a-disk-for-each-site.md): `peak` and a zone's loss on twelve machines beside a bare write, and real power cuts.
 - [The gate for the whole fleet](the-gate-for-the-fleet.md): what machines with much steal do to a small cluster.
+- [The check of the promises on `23319d84`](the-check-of-23319d84.md), with feeds, rewinds, timers and the upgrade: nothing lost, one hang, and few seeds.
