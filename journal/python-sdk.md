@@ -16,4 +16,17 @@ The native module decides nothing, so the table of cases, which tests a dispatch
 Notebooks and scripts want that, and two faces would double the API. A wait lets go of the interpreter, and looks for Ctrl-C every 100 ms. Each client has one thread of its own, which a fork
 does not copy. A call in the child would wait for ever, and `multiprocessing` forks by default, so it raises at once.
 
+A second reader found that two threads on one feed could acknowledge each other's batch, and that `close` waited behind an idle `next`. So `ack` names its batch, and a close ends any wait.
+
+## Times
+
+One run, as `pip install` builds it, against `edgeward dev` with its disk in memory. Times are medians.
+
+| | |
+|---|--:|
+| a put of 200 B; a get | 0.15 ms; 0.07 |
+| the same of 1 MB | 7.3 ms; 3.2 |
+| 100,000 keys by `items`; by `snapshot` | 305 ms; 226 |
+| puts a second from 32 threads | 10,600 |
+
 Python has no `mirror_many`, and lists no partitions: `edgeward export` does that.
