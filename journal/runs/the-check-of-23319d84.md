@@ -1,6 +1,6 @@
 # The check of the promises on `23319d84`
 
-**No acknowledged write was lost or applied twice, no read was stale, and no trade was torn.** But the check is incomplete: it ran 2,750 of the 20,000 fresh seeds that were wanted, only 60 of them on this commit, and five of the audit's 20 runs.
+**No acknowledged write was lost or applied twice, no read was stale, and no trade was torn.** But the check is incomplete: it ran 6,150 of the 20,000 fresh seeds that were wanted, 3,460 of them on this commit's nodes, and five of the audit's 20 runs.
 It leaves one hang of `lost restore`, a tombstone that is kept, and trades that collapse under contention.
 
 A model that wrote none of the product checked three release builds. The machine's 32 cores were shared, mostly at a load of 70 to 300, so this says nothing of speed.
@@ -98,6 +98,7 @@ They came from all eight families, half of them from the last two. One of the ne
 | `9cfed9b8` | 1,890 | 677000011, 677000437 | A false alarm: the story wiped every disk of a home before its repair. `ebb47b05` waits for that |
 | | | 677000313, 677000431 | **Open.** One node that was told of a match's end kept its tombstone for as long as it was watched, up to 455 s. Neither seed has timers |
 | `23319d84` | 60 | none | |
+| `ebb47b05`, whose nodes are the same | 3,400, run afterwards from 88, 288, 588 and 688 million | 588000016 | **Open.** A node never caught up. It is not traced |
 
 ### The cases of `559070fa`'s bugs
 
