@@ -45,6 +45,8 @@ What checks and measurements found, each on the commit that it names.
 - [`peak` with the beat](peak-with-the-beat.md): three whole runs on a busy host, with less CPU and two p99s over 400 ms.
 - [`peak` and `rush-hour` at `ead9f600`](peak-at-ead9f600.md): nine whole runs, of which one met 15 ms, and a lost zone.
 - [`peak` and `rush-hour` at `cdc00dce`](peak-at-cdc00dce.md): eight whole runs, where the disk's bytes go, and what fewer would gain.
+- [The record of `be0321a0`](the-record-of-be0321a0.md): `peak`, `rush-hour` and `zone-loss`, three times in turn with `871cc16f`.
+- [Figures of earlier commits](earlier-figures.md): what the benchmarks held before that.
 - [A disk and cores for each site](a-disk-for-each-site.md): `peak` and a zone's loss on twelve machines beside a bare write, and real power cuts.
 - [The gate for the whole fleet](the-gate-for-the-fleet.md): what machines with much steal do to a small cluster.
 - [The check of the promises on `23319d84`](the-check-of-23319d84.md), with feeds, rewinds, timers and the upgrade: nothing lost, one hang, and few seeds.
