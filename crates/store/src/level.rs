@@ -14,13 +14,15 @@ pub struct Level {
 
 impl Level {
     /// This release's own.
-    pub const NEWEST: Self = Self::FOURTH;
+    pub const NEWEST: Self = Self::FIFTH;
     /// The first at which a transaction may span partitions.
     pub const TRADES: Self = Self { above_first: 1 };
     /// The first whose rules and forms `559070fa` does not know. The changelog lists them.
     pub const THIRD: Self = Self { above_first: 2 };
     /// The first whose rules and forms `871cc16f` does not know. The changelog lists them.
     pub const FOURTH: Self = Self { above_first: 3 };
+    /// The first whose rules and forms `bf22d2d2` does not know. The changelog lists them.
+    pub const FIFTH: Self = Self { above_first: 4 };
     /// A command has six bits for it.
     const COUNT: u8 = 64;
 

@@ -18,7 +18,7 @@ def late_founder() -> tuple[bool, str]:
         time.sleep(5)
         assert rig.procs[3].poll() is None, rig.log(3)
         exited = [n for n in range(3) if rig.procs[n].poll() is not None]
-        assert all("level 4" in rig.log(n) for n in exited)
+        assert all("level 5" in rig.log(n) for n in exited)
         return bool(exited), f"{len(exited)} of the three earlier founders exited"
     finally:
         rig.__exit__()

@@ -20,11 +20,11 @@ const DAY_MS: u64 = 24 * 3_600_000;
 const SALE: &str = "trade 'local/giver: add coins 5' 'regional/taker: add coins -5'";
 const FROM_LEVEL_1: [(&str, i32, &str); 3] = [
     (SALE, 1, "run `edgeward cluster finalize`"),
-    ("cluster finalize", 0, "now at level 4"),
+    ("cluster finalize", 0, "now at level 5"),
     (SALE, 0, "-5"),
 ];
 const FROM_LEVEL_2: [(&str, i32, &str); 3] =
-    [(SALE, 0, "-5"), ("cluster finalize", 0, "now at level 4"), (SALE, 0, "-10")];
+    [(SALE, 0, "-5"), ("cluster finalize", 0, "now at level 5"), (SALE, 0, "-10")];
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
 async fn a_cluster_that_was_stopped_opens_whole() {
