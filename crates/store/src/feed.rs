@@ -71,10 +71,14 @@ pub struct Record {
     pub time_ms: u64,
     /// `None` unless a client made it.
     pub author: Option<Author>,
-    /// Whether it is a write, or a change of settings, that found no keys.
+    /// Whether it is a write, a change of settings or a restore that found no keys.
     pub was_empty: bool,
     /// How many versions the partition made while this part of a trade held its keys. The part has read none of them.
     pub held_for: u64,
+    /// The [`Edit::Traded`] of a part that has changed nothing. Its event is [`Event::Settings`].
+    pub read_by: Option<Edit>,
+    /// The version that a restore has replaced. Nobody knows that of a partition that was lost.
+    pub replaces: Option<Version>,
     /// The partition's, just afterwards. A gap has none.
     pub settings: Settings,
     /// Among the keys that it has.
@@ -88,7 +92,8 @@ pub struct Record {
 pub enum Event {
     /// A write, a part of a trade or an expiry. If old values are kept, there is one for each put and deleted key.
     Change(Vec<Edit>, Vec<OldValue>),
-    /// The partition's expiry or its pin has changed, and its version has not.
+    /// The partition's expiry or its pin has changed, and its version has not. Or neither has, but
+    /// a trade has read it, or it is a match that was issued with no keys.
     Settings,
     /// The changes since this version are lost to the group. Pages follow.
     Gap(Version),
@@ -130,7 +135,7 @@ impl Kind {
 
 /// A bit beside the [`Kind`].
 const WAS_EMPTY: u8 = 0x80;
-/// Likewise. [`Record::held_for`] follows it.
+/// Likewise. [`Record::held_for`] follows it, or for a restore, by how much that has raised the version.
 const WAS_HELD: u8 = 0x40;
 
 pub(crate) const ABSENT: u8 = 0;
@@ -209,7 +214,19 @@ impl Stretch {
     pub fn records(self) -> Option<Vec<Record>> {
         let bare = |point, event| {
             let (time_ms, author, was_empty, held_for, settings, provisional) = Default::default();
-            Record { point, time_ms, author, was_empty, held_for, settings, provisional, event }
+            let (read_by, replaces) = (None, None);
+            Record {
+                point,
+                time_ms,
+                author,
+                was_empty,
+                held_for,
+                read_by,
+                replaces,
+                settings,
+                provisional,
+                event,
+            }
         };
         let mut records =
             Vec::from_iter(self.gap.map(|(after, through)| bare(through, Event::Gap(after))));
@@ -228,7 +245,7 @@ impl Stretch {
 
 fn decode_record(point: Point, bytes: &[u8]) -> Option<Record> {
     let (kind, mut rest) = (Kind::of(bytes)?, Cursor(&bytes[1..]));
-    let held_for = if bytes[0] & WAS_HELD == 0 { 0 } else { rest.number()? };
+    let mut held_for = if bytes[0] & WAS_HELD == 0 { 0 } else { rest.number()? };
     let (time_ms, deadline, sum) = (rest.number()?, Deadline::open(&mut rest)?, rest.number()?);
     let settings = SettingsView(deadline, rest.string()?, sum).into();
     let author = Author::decode(rest.string()?);
@@ -245,12 +262,32 @@ fn decode_record(point: Point, bytes: &[u8]) -> Option<Record> {
     while !stored.is_empty() {
         provisional.push((Bytes::copy_from_slice(stored.string()?), stored.number()?));
     }
+    let (mut edits, mut read_by, mut replaces) = (decode_edits(rest.0, &[])?, None, None);
     let event = match kind {
-        Kind::Change => Event::Change(decode_edits(rest.0, &[])?, old_values),
-        Kind::Restored => Event::Restored,
+        Kind::Change => Event::Change(edits, old_values),
+        Kind::Restored => {
+            if let rise @ 1.. = std::mem::take(&mut held_for) {
+                replaces = Some(Version(point.version.0.checked_sub(rise)?));
+            }
+            Event::Restored
+        }
         Kind::Replaced => Event::Replaced,
-        Kind::Settings => Event::Settings,
+        Kind::Settings => {
+            read_by = edits.pop();
+            Event::Settings
+        }
     };
     let was_empty = bytes[0] & WAS_EMPTY != 0;
-    Some(Record { point, time_ms, author, was_empty, held_for, settings, provisional, event })
+    Some(Record {
+        point,
+        time_ms,
+        author,
+        was_empty,
+        held_for,
+        read_by,
+        replaces,
+        settings,
+        provisional,
+        event,
+    })
 }

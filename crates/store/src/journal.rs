@@ -151,6 +151,16 @@ impl Journal {
         self.held_for = held.map_or(0, |(.., since)| self.last.version.0.saturating_sub(since.0));
     }
 
+    /// Whether the attempt holds keys here, for a trade that may change something.
+    pub(crate) fn has_holder(&self, attempt: RequestId) -> bool {
+        self.holders.iter().any(|it| it.0 == attempt)
+    }
+
+    /// The next record is of a restore that makes this version, and replaces the last record's.
+    pub(crate) fn push_restore(&mut self, version: Version) {
+        self.held_for = version.0 - self.last.version.0;
+    }
+
     /// For each put and each deleted key of the next record, in order.
     pub(crate) fn push_old_value(&mut self, old: Option<Value>) {
         match old {
@@ -181,7 +191,8 @@ impl Journal {
         let was_empty = match kind {
             Kind::Change => std::mem::take(&mut self.found_no_keys),
             Kind::Settings => is_empty,
-            Kind::Restored | Kind::Replaced => false,
+            Kind::Restored => self.found_no_keys && self.held_for > 0,
+            Kind::Replaced => false,
         };
         let (author, old_values) = (&self.author, &std::mem::take(&mut self.old_values));
         let provisional = &std::mem::take(&mut self.provisional);

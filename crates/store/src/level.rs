@@ -32,6 +32,12 @@ impl Level {
         (above_first < Self::COUNT).then_some(Self { above_first })
     }
 
+    /// Whether a feed has what links a partition's past: the birth of a match, a part of a trade that changes nothing,
+    /// and the version before a restore.
+    pub fn feeds_links(self) -> bool {
+        self >= Self::FIFTH
+    }
+
     /// The reverse of [`Level::new`].
     pub fn number(self) -> u32 {
         u32::from(self.above_first) + 1

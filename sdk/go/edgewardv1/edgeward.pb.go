@@ -444,13 +444,15 @@ const (
 	// The group has fallen behind the budget, and has lost the changes past `after`, up to `version`.
 	// The partition's state follows.
 	FeedRecord_EVENT_GAP FeedRecord_Event = 1
-	// A restore has replaced every key. The partition's state follows.
+	// A restore has replaced every key. The partition's state follows. From level 5 on it has the version that it
+	// replaced as `after`, or else `was_empty`, unless the partition had been lost.
 	FeedRecord_EVENT_RESTORED FeedRecord_Event = 2
 	// A whole restore has ended this edition. The name has no keys, unless the next edition gives it some.
 	FeedRecord_EVENT_REPLACED FeedRecord_Event = 3
 	// At `version`, the `items` are all the keys from `start` to just before `end`.
 	FeedRecord_EVENT_STATE FeedRecord_Event = 4
-	// The partition's own expiry or its pin has changed. That makes a new `step`, and no new version.
+	// The partition's own expiry or its pin has changed. That makes a new `step`, and no new version. From level 5
+	// on, so does a part of a trade that changes nothing, and a match that is issued with no keys.
 	FeedRecord_EVENT_SETTINGS FeedRecord_Event = 5
 )
 
@@ -3134,7 +3136,7 @@ type FeedRecord struct {
 	Subject string `protobuf:"bytes,6,opt,name=subject,proto3" json:"subject,omitempty"`
 	// The write's or the trade's, as a UUID.
 	RequestId string `protobuf:"bytes,7,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
-	// The same in every part of one trade, and empty for other changes.
+	// The same in every part of one trade, and empty for other records.
 	TradeId  string                `protobuf:"bytes,8,opt,name=trade_id,json=tradeId,proto3" json:"trade_id,omitempty"`
 	Partners []*FeedRecord_Partner `protobuf:"bytes,9,rep,name=partners,proto3" json:"partners,omitempty"`
 	Edits    []*Edit               `protobuf:"bytes,10,rep,name=edits,proto3" json:"edits,omitempty"`

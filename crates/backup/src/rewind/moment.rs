@@ -138,7 +138,7 @@ impl Moment {
         if !is_late {
             self.last_file_ms = self.last_file_ms.max(file_ms);
         }
-        if record.partners.is_empty() {
+        if record.partners.is_empty() || record.event() != Event::Change {
             return;
         }
         let name = |it: &Partner| Name {

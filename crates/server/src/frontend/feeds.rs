@@ -123,6 +123,7 @@ fn record(record: Record, party: &Party, may_read: impl Fn(&str) -> bool) -> api
         time_ms,
         was_empty,
         held_for: record.held_for,
+        after: record.replaces.map_or(0, |it| it.0),
         step,
         expires_at_ms,
         provisional_ttl_ms,
@@ -134,19 +135,22 @@ fn record(record: Record, party: &Party, may_read: impl Fn(&str) -> bool) -> api
     if let Some(author) = author {
         (it.subject, it.request_id) = (author.subject, api::RequestId(author.id.0).to_string());
     }
+    let first = match &event {
+        Event::Change(edits, _) => edits.first(),
+        _ => record.read_by.as_ref(),
+    };
+    if let Some(Edit::Traded { attempt, others }) = first {
+        it.trade_id = api::RequestId(u128::from_be_bytes(*attempt)).to_string();
+        it.partners = others.iter().map(|it| partner(it, &may_read)).collect();
+    }
     match event {
         Event::Change(mut edits, old_values) => {
             edits.retain(|edit| match edit {
-                Edit::Traded { attempt, others } => {
-                    it.trade_id = api::RequestId(u128::from_be_bytes(*attempt)).to_string();
-                    it.partners = others.iter().map(|it| partner(it, &may_read)).collect();
-                    false
-                }
                 Edit::SumBefore(_) => {
                     it.trades_sum = Some(trades_sum);
                     false
                 }
-                Edit::ExpiryBefore { .. } | Edit::ErasedAt(_) => false,
+                Edit::Traded { .. } | Edit::ExpiryBefore { .. } | Edit::ErasedAt(_) => false,
                 Edit::PartitionDeleted { .. } => {
                     it.trades_sum = Some(trades_sum);
                     true

@@ -2,13 +2,15 @@
 
 use super::{Contents, Stage, State};
 use crate::deadline::Deadline;
-use crate::feed::{Backlog, GroupId, Kind, Owed, Page, Position, SettingsView, Stretch, pin_in};
+use crate::feed::{
+    Backlog, GroupId, Kind, Owed, Page, Point, Position, SettingsView, Stretch, pin_in,
+};
 use crate::history::Edits;
 use crate::journal::Journal;
 use crate::key_range::{Direction, KeyRange};
 use crate::limits::MAX_SCAN_ITEMS;
 use crate::paged::Pager;
-use crate::{Damage, Finding, Pages, Version};
+use crate::{Damage, Finding, Pages, Party, RequestId, Version};
 
 impl State {
     /// That of the [`crate::feed::Terms`] by which it keeps changes, if it does.
@@ -132,6 +134,30 @@ impl Contents {
         let fed = self.feed_settings(pin_in(&before) != pin_in(&self.note), pager);
         self.now_ms = now_ms;
         fed
+    }
+
+    /// A part of a trade that changes nothing here. A rewind must not keep the trade without what it has read.
+    pub(super) fn feed_reading(
+        &mut self,
+        (attempt, others): (RequestId, &[Party]),
+        pager: &mut Pager,
+    ) -> Result<(), Damage> {
+        let is_fed = self.level.feeds_links() && self.stage == Stage::Open && !others.is_empty();
+        let Some(journal) = self.journal.as_mut().filter(|_| is_fed) else { return Ok(()) };
+        let mut edits = Edits::default();
+        edits.trade(attempt, others);
+        journal.push_trade(attempt);
+        self.feed(Kind::Settings, &edits, pager)
+    }
+
+    /// After a write. A match that has been issued with no keys would have no other record.
+    #[inline]
+    pub(super) fn feed_birth(&mut self, pager: &mut Pager) -> Result<(), Damage> {
+        let is_unheard = |it: &Journal| it.last() == Point::default();
+        let is_born = self.ends_ms.is_some()
+            && self.level.feeds_links()
+            && self.journal.as_deref().is_some_and(is_unheard);
+        self.feed_settings(is_born, pager)
     }
 
     /// What a restore sets comes with the keys that follow it.

@@ -96,6 +96,8 @@ impl Contents {
             .expect("its keys are as it was sure that they would be, and its room was reserved");
         if !effects.is_empty() {
             self.carry_out(&effects, Some((attempt, &hold.others)), pager)?;
+        } else if self.journal.as_ref().is_some_and(|it| it.has_holder(attempt)) {
+            self.feed_reading((attempt, &hold.others), pager)?;
         }
         if self.level >= Level::THIRD && hold.may_write() {
             let mut written = Written { version: self.version, failed_condition: None, results };

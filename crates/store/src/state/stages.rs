@@ -227,7 +227,11 @@ impl Contents {
                 return Ok(Err(Rejection::PartitionFull { limit: MAX_PARTITION_BYTES }));
             }
             if !is_under_way {
+                let is_linked = self.level.feeds_links() && !self.is_lost();
                 self.begin_restore(part, pager);
+                if let Some(journal) = self.journal.as_mut().filter(|_| is_linked) {
+                    journal.push_restore(self.version);
+                }
                 self.feed(Kind::Restored, &Edits::default(), pager)?;
             }
             self.load(part, pager)?;
@@ -305,13 +309,16 @@ impl Contents {
         }
     }
 
+    /// Whether it awaits its first restore, and has nothing of the generation before.
+    fn is_lost(&self) -> bool {
+        self.stage == Stage::Restoring && self.restores.as_ref().is_none_or(|it| it.parts == 0)
+    }
+
     /// One that has yet to load anything has lost its trades with its keys, so there is nothing to compare.
     fn objection_to(&self, part: &Restore) -> Option<Obstacle> {
         let is_first =
             [0, Restore::PROBE].contains(&part.number) && self.parts_applied(part.mark) == 0;
-        let is_lost =
-            self.stage == Stage::Restoring && self.restores.as_ref().is_none_or(|it| it.parts == 0);
-        (is_first && !is_lost)
+        (is_first && !self.is_lost())
             .then(|| part.objection(self.trade_record(self.now_ms), self.is_finished()))?
     }
 

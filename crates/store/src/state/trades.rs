@@ -108,6 +108,14 @@ impl Contents {
         if is_free { usize::MAX } else { self.read_budget.room() }
     }
 
+    /// Whether this write has prepared a part of a trade that only reads. From level 4 on, any other's has its request.
+    #[cold]
+    pub(super) fn has_prepared_view(&self, id: RequestId, body: &[u8]) -> bool {
+        let Ok(WriteView::Trade { step, .. }) = WriteView::parse(body) else { return false };
+        matches!(*step, TradeStep::Prepare { request: None, .. })
+            && self.holds.as_ref().and_then(|it| it.held(id)).is_some_and(|it| !it.may_write())
+    }
+
     pub(super) fn holds_any(&self) -> bool {
         self.holds.as_ref().is_some_and(|it| it.holds_any())
     }
@@ -347,6 +355,8 @@ impl Contents {
         };
         if !plan.effects.is_empty() {
             self.carry_out(&plan.effects, Some((attempt, &holders)), pager)?;
+        } else if fingerprint != Decision::OF_VIEW {
+            self.feed_reading((attempt, &holders), pager)?;
         }
         if !holders.is_empty() {
             self.change_holds(|it| it.decide(attempt, holders));
