@@ -131,6 +131,8 @@ Partitions that stopped serving although their disks were there.
 
 ## Answers
 
+- [A watcher lost its changes to a guessed time](changes-kept-by-a-guess.md), and deletions had wrong dates.
+- [A backup took a final deadline for a provisional one](a-deadline-that-a-backup-guessed.md)
 Writes that applied twice, and answers that were false.
 
 - [A request ID and a token that changes](request-ids-and-tokens.md): one add paid twice, and a player who used up a server's ID.

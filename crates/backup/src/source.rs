@@ -263,8 +263,8 @@ impl Overlay {
             }
             // Copied, or each key would keep the whole answer that it came in.
             let copy = Bytes::copy_from_slice;
-            let held =
-                Held { value: copy(&edit.value), expiry: Expiry::new(edit.expires_at_ms, None) };
+            let expiry = Expiry::new(edit.expires_at_ms, edit.provisional_ttl_ms);
+            let held = Held { value: copy(&edit.value), expiry };
             self.keys.insert(copy(&edit.key), (kind == Kind::Put).then_some(held));
         }
         self.through = through;
@@ -272,7 +272,7 @@ impl Overlay {
 
     /// `last` must be read after the changes, so that its issue times cover every write among them.
     ///
-    /// A change does not say whether its deadline is provisional. If a leader had no agreed time, and
+    /// Below level 5 a change does not say whether its deadline is provisional. If a leader had no agreed time, and
     /// its clock said `guessed_ms`, each is taken to be so, and to have been set then.
     fn finish(
         self,
@@ -281,8 +281,10 @@ impl Overlay {
         guessed_ms: Option<u64>,
     ) -> Amendment {
         let guessed_ms = guessed_ms.or(last.guessed_ms);
-        let doubt =
-            |it: Expiry| Expiry { provisional_ttl_ms: guessed_ms.map(|ms| it.left_ms(ms)), ..it };
+        let doubt = |it: Expiry| {
+            let guessed_ttl_ms = guessed_ms.map(|ms| it.left_ms(ms));
+            Expiry { provisional_ttl_ms: it.provisional_ttl_ms.or(guessed_ttl_ms), ..it }
+        };
         let (mut keys, mut removed) = (Vec::new(), Vec::new());
         for (key, held) in self.keys {
             match held {

@@ -131,7 +131,8 @@ fn exported(read: (Export, Note, Basis), core: &Core, env: &Env) -> Answer {
         (_, basis) => basis,
     };
     let (view, generation) = (env.view(), core.intents().floor().ballot.generation);
-    let guessed_ms = (!view.is_time_agreed()).then(|| view.agreed_ms());
+    let is_unmarked = !view.is_time_agreed() && !view.catalog().level.distrusts_guesses();
+    let guessed_ms = is_unmarked.then(|| view.agreed_ms());
     let stamp = core.log().stamp();
     Answer::Exported(Box::new(Exported { page, pinned, guessed_ms, generation, stamp, basis }))
 }

@@ -8,12 +8,14 @@ use std::collections::VecDeque;
 use bytes::Bytes;
 
 use crate::codec::{Cursor, Encode};
-use crate::deadline::Deadline;
-use crate::erasures::Erasures;
+use crate::deadline::{Deadline, NEVER};
+use crate::erasures::{Date, Erasures};
 use crate::feed_terms::Point;
 use crate::limits::{MAX_CHANGES_BYTES, MAX_HISTORY_AGE_MS, MAX_HISTORY_BYTES};
 use crate::paged::{Content, Kind, Ledger, Paged, Pager, Sealer};
-use crate::{Change, Changes, Damage, Edit, PageId, Party, RequestId, Version};
+use crate::{
+    Change, Changes, Clock, Damage, Edit, Lease, Level, PageId, Party, RequestId, Version,
+};
 
 /// A chunk takes no more changes once it is this long.
 const CHUNK_BYTES: u64 = 16 << 10;
@@ -31,23 +33,39 @@ const TRADED: u8 = 6;
 const EXPIRY_BEFORE: u8 = 7;
 /// Has the sum for its value.
 const SUM_BEFORE: u8 = 8;
+/// From level 5: like [`PUT_EXPIRING`], and then the time to live of a deadline that is provisional.
+const PUT_PROVISIONAL: u8 = 16;
+/// The time of a chunk whose last change was made with no agreed time.
+const UNDATED: u64 = NEVER;
 
 /// The edits of one change, each a kind, a key and a value.
 #[derive(Default)]
 pub(crate) struct Edits(Vec<u8>);
 
 impl Edits {
-    pub(crate) fn put(&mut self, key: &[u8], value: &[u8], expires_at_ms: Option<u64>) {
-        self.push(if expires_at_ms.is_some() { PUT_EXPIRING } else { PUT }, key, value);
-        expires_at_ms.into_iter().for_each(|at| self.0.number(at));
+    pub(crate) fn put(
+        &mut self,
+        key: &[u8],
+        value: &[u8],
+        deadline: Option<Deadline>,
+        level: Level,
+    ) {
+        let Some(deadline) = deadline else { return self.push(PUT, key, value) };
+        let ttl_ms = deadline.provisional_ttl_ms().filter(|_| level.distrusts_guesses());
+        self.push(if ttl_ms.is_some() { PUT_PROVISIONAL } else { PUT_EXPIRING }, key, value);
+        self.0.number(deadline.at_ms());
+        ttl_ms.into_iter().for_each(|it| self.0.number(it));
     }
 
     pub(crate) fn delete(&mut self, key: &[u8], expired: bool) {
         self.push(if expired { EXPIRED } else { DELETED }, key, &[]);
     }
 
-    pub(crate) fn delete_partition(&mut self, expired: bool) {
-        self.push(if expired { PARTITION_EXPIRED } else { PARTITION_DELETED }, &[], &[]);
+    /// Its date, if it has one, is the edit's value.
+    pub(crate) fn delete_partition(&mut self, expired: bool, date: Option<Date>) {
+        let date = date.map(|it| it.to_number().to_le_bytes());
+        let kind = if expired { PARTITION_EXPIRED } else { PARTITION_DELETED };
+        self.push(kind, &[], date.as_ref().map_or(&[], |it| it));
     }
 
     pub(crate) fn is_deletion_of_partition(&self) -> bool {
@@ -76,16 +94,31 @@ impl Edits {
     }
 }
 
+fn date_of_deletion(edits: &[u8]) -> Option<Date> {
+    let mut cursor = Cursor(edits);
+    cursor.byte().filter(|it| matches!(*it, PARTITION_DELETED | PARTITION_EXPIRED))?;
+    let (_, value) = (cursor.string()?, cursor.string()?);
+    Cursor(value).u64().map(Date::from_number)
+}
+
 /// Those of a change's edits that concern keys starting with `prefix`.
 pub(crate) fn decode_edits(bytes: &[u8], prefix: &[u8]) -> Option<Vec<Edit>> {
     let (mut cursor, mut edits) = (Cursor(bytes), Vec::new());
     let copy = Bytes::copy_from_slice;
     while !cursor.is_empty() {
         let (kind, key, value) = (cursor.byte()?, cursor.string()?, cursor.string()?);
-        let expires_at_ms = if kind == PUT_EXPIRING { Some(cursor.number()?) } else { None };
+        let expires = matches!(kind, PUT_EXPIRING | PUT_PROVISIONAL);
+        let expires_at_ms = if expires { Some(cursor.number()?) } else { None };
+        let ttl_ms = if kind == PUT_PROVISIONAL { Some(cursor.number()?) } else { None };
         edits.push(match kind {
-            PUT | PUT_EXPIRING | DELETED | EXPIRED if !key.starts_with(prefix) => continue,
-            PUT | PUT_EXPIRING => Edit::Put { key: copy(key), value: copy(value), expires_at_ms },
+            PUT | PUT_EXPIRING | PUT_PROVISIONAL | DELETED | EXPIRED
+                if !key.starts_with(prefix) =>
+            {
+                continue;
+            }
+            PUT | PUT_EXPIRING | PUT_PROVISIONAL => {
+                Edit::Put { key: copy(key), value: copy(value), expires_at_ms }
+            }
             DELETED | EXPIRED => Edit::Deleted { key: copy(key), expired: kind == EXPIRED },
             PARTITION_DELETED => Edit::PartitionDeleted { expired: false },
             PARTITION_EXPIRED => Edit::PartitionDeleted { expired: true },
@@ -103,6 +136,7 @@ pub(crate) fn decode_edits(bytes: &[u8], prefix: &[u8]) -> Option<Vec<Edit>> {
             },
             _ => return None,
         });
+        edits.extend(ttl_ms.map(|ttl_ms| Edit::Provisional { ttl_ms }));
     }
     Some(edits)
 }
@@ -165,10 +199,12 @@ struct Stretch<O> {
 
 /// Chunks are cut by size alone, never by a seal, so all replicas keep the same changes.
 pub(crate) struct History<O = Version> {
-    /// It is dropped when the state's clock gets here.
-    pub(crate) until_ms: u64,
+    /// It is dropped when that ends.
+    pub(crate) lease: Lease,
     /// Whether the time of the present command tells how old changes are. Each command sets it, so it is not sealed.
-    pub(crate) may_age: bool,
+    may_age: bool,
+    /// The date of the present command, if its time is a guess that must not be kept. Nor is this sealed.
+    guessed: Option<Date>,
     /// The head has them apart, and only from level 4 on.
     pub(crate) erasures: Erasures,
     /// It holds every change after this version.
@@ -178,6 +214,60 @@ pub(crate) struct History<O = Version> {
 }
 
 impl History {
+    /// Takes the clock of the next command, which may be the write `id`. An agreed time dates what was done without one.
+    #[inline]
+    pub(crate) fn set_clock(&mut self, clock: Clock, id: Option<RequestId>) {
+        self.may_age = clock.is_agreed && !clock.has_jumped;
+        self.guessed = (!clock.is_agreed && clock.level.distrusts_guesses())
+            .then(|| Date::without_agreed_time(clock, id));
+        if !clock.is_agreed {
+            return;
+        }
+        self.lease.start(clock.now_ms);
+        if self.stretches.back().is_some_and(|it| it.last_at_ms == UNDATED) {
+            let undated = self.stretches.iter_mut().filter(|it| it.last_at_ms == UNDATED);
+            undated.for_each(|it| it.last_at_ms = clock.now_ms);
+            self.erasures.bound(clock.now_ms);
+        }
+    }
+
+    /// Whether the present command drops it.
+    pub(crate) fn has_ended(&self, now_ms: u64) -> bool {
+        self.may_age && self.lease.left_ms(Some(now_ms)) == 0
+    }
+
+    /// That of the present command, whose state's clock shows `now_ms`.
+    pub(crate) fn date(&self, now_ms: u64) -> Date {
+        self.guessed.unwrap_or(Date::At(now_ms))
+    }
+
+    /// The last change, which made `version`, has deleted the partition.
+    pub(crate) fn note_erasure(&mut self, version: Version, date: Date, level: Level) {
+        let chunk_after = self.stretches.iter().nth_back(1).map_or(self.oldest, |it| it.last);
+        self.erasures.record((version, date), [self.oldest, chunk_after], level);
+    }
+
+    /// When what this version wrote was erased, if it was. It needs only the chunk of that change.
+    pub(crate) fn erasure_after(
+        &mut self,
+        version: Version,
+        pager: &mut Pager,
+    ) -> Result<Option<Date>, Damage> {
+        let listed = self.erasures.after(version);
+        let first = self.stretches.partition_point(|stretch| stretch.last < version);
+        if let Some(stretch) = self.stretches.get_mut(first).filter(|_| !self.erasures.is_empty()) {
+            let mut cursor = Cursor(&stretch.chunk.load(pager)?.0);
+            let changes = std::iter::from_fn(|| Version::read(&mut cursor).zip(cursor.string()));
+            let found = changes
+                .take_while(|(at, _)| listed.is_none_or(|it| *at < it.0))
+                .find_map(|(at, edits)| date_of_deletion(edits).filter(|_| at > version));
+            if found.is_some() {
+                return Ok(found);
+            }
+        }
+        Ok(listed.map(|it| it.1))
+    }
+
     /// The caller has checked that `after` is not before [`History::oldest`].
     pub(crate) fn after(
         &mut self,
@@ -198,8 +288,8 @@ impl History {
 
 impl<O: Order> History<O> {
     pub(crate) fn new(version: O) -> Self {
-        let (erasures, stretches) = Default::default();
-        Self { until_ms: 0, may_age: false, erasures, oldest: version, size: 0, stretches }
+        let (lease, guessed, erasures, stretches) = Default::default();
+        Self { lease, may_age: false, guessed, erasures, oldest: version, size: 0, stretches }
     }
 
     pub(crate) fn oldest(&self) -> O {
@@ -255,7 +345,8 @@ impl<O: Order> History<O> {
             bytes.len() as u64
         })?;
         self.size += size - stretch.size;
-        (stretch.last, stretch.last_at_ms, stretch.size) = (version, now_ms, size);
+        let at_ms = if self.guessed.is_some() { UNDATED } else { now_ms };
+        (stretch.last, stretch.last_at_ms, stretch.size) = (version, at_ms, size);
         while let Some(old) = self.stretches.pop_front_if(|old| {
             self.size > MAX_HISTORY_BYTES
                 || self.may_age && now_ms.saturating_sub(old.last_at_ms) > MAX_HISTORY_AGE_MS
@@ -316,7 +407,9 @@ impl<O: Order> History<O> {
 
     /// What the list takes; the ledger counts the chunks.
     pub(crate) fn memory(&self) -> usize {
-        size_of::<Self>() + self.stretches.capacity() * size_of::<Stretch<O>>()
+        size_of::<Self>()
+            + self.stretches.capacity() * size_of::<Stretch<O>>()
+            + self.erasures.memory()
     }
 
     pub(crate) fn shed(&mut self, ledger: &mut Ledger) {
@@ -324,7 +417,7 @@ impl<O: Order> History<O> {
     }
 
     pub(crate) fn seal(&mut self, sealer: &mut Sealer) {
-        sealer.head.number(self.until_ms);
+        self.lease.seal(&mut sealer.head);
         self.oldest.write(&mut sealer.head);
         sealer.head.number(self.stretches.len() as u64);
         for stretch in &mut self.stretches {
@@ -340,19 +433,12 @@ impl<O: Order> History<O> {
     }
 
     pub(crate) fn open(head: &mut Cursor, ledger: &mut Ledger) -> Option<Self> {
-        let (until_ms, oldest) = (head.number()?, O::read(head)?);
+        let (lease, oldest) = (Lease::open(head)?, O::read(head)?);
         let stretches: VecDeque<_> = head.list(|head| {
             let (last, last_at_ms, size) = (O::read(head)?, head.number()?, head.number()?);
             Some(Stretch { last, last_at_ms, size, chunk: Paged::open(head, ledger)? })
         })?;
         let size = stretches.iter().map(|stretch| stretch.size).sum();
-        Some(Self {
-            until_ms,
-            may_age: false,
-            erasures: Erasures::default(),
-            oldest,
-            size,
-            stretches,
-        })
+        Some(Self { lease, size, stretches, ..Self::new(oldest) })
     }
 }

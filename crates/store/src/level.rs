@@ -38,6 +38,12 @@ impl Level {
         self >= Self::FIFTH
     }
 
+    /// Whether what is dated without an agreed time is marked so, and is dated again at the next one.
+    #[inline]
+    pub fn distrusts_guesses(self) -> bool {
+        self >= Self::FIFTH
+    }
+
     /// The reverse of [`Level::new`].
     pub fn number(self) -> u32 {
         u32::from(self.above_first) + 1

@@ -219,17 +219,21 @@ pub enum Edit {
     },
     /// The change altered the sum of the partition's trades, which was this. Only backups are shown it.
     SumBefore(u64),
-    /// The partition was deleted at this time, after the change. Only the node that serves a watch is shown it.
+    /// The partition was deleted at this [`crate::Date`], after the change. Only the node that serves a watch is shown it.
     ErasedAt(u64),
+    /// From level 5: the deadline of the put before this one was set with no agreed time.
+    Provisional {
+        ttl_ms: u64,
+    },
 }
 
 impl Changes {
-    /// Takes out the time of [`Edit::ErasedAt`]. Who has come since must not be given these changes.
-    pub fn take_erased_ms(&mut self) -> Option<u64> {
+    /// Takes out the date of [`Edit::ErasedAt`]. Who has come since must not be given these changes.
+    pub fn take_erasure(&mut self) -> Option<crate::Date> {
         let edits = &mut self.changes.first_mut()?.edits;
         let &Edit::ErasedAt(at_ms) = edits.last()? else { return None };
         edits.pop();
-        Some(at_ms)
+        Some(crate::Date::from_number(at_ms))
     }
 }
 

@@ -4020,7 +4020,7 @@ type ExportPartitionResponse struct {
 	Pinned *string `protobuf:"bytes,7,opt,name=pinned,proto3,oneof" json:"pinned,omitempty"`
 	// The time to live of each item whose deadline is provisional, by its place in `items`.
 	ProvisionalTtlsMs map[uint32]uint64 `protobuf:"bytes,8,rep,name=provisional_ttls_ms,json=provisionalTtlsMs,proto3" json:"provisional_ttls_ms,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	// If the leader has no agreed time: the time by which it sets deadlines.
+	// Below level 5, if the leader has no agreed time: the time by which it sets deadlines.
 	GuessedMs *uint64 `protobuf:"varint,9,opt,name=guessed_ms,json=guessedMs,proto3,oneof" json:"guessed_ms,omitempty"`
 	// Which generation of its name the partition is.
 	Generation uint32 `protobuf:"varint,10,opt,name=generation,proto3" json:"generation,omitempty"`

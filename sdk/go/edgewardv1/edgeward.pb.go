@@ -2732,8 +2732,10 @@ type Edit struct {
 	OldValue []byte `protobuf:"bytes,6,opt,name=old_value,json=oldValue,proto3,oneof" json:"old_value,omitempty"`
 	// The key had a value, but one over 8 KiB, or one that came after 1 MiB of others in this change.
 	OldValueOmitted *bool `protobuf:"varint,7,opt,name=old_value_omitted,json=oldValueOmitted,proto3,oneof" json:"old_value_omitted,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// For a put whose leader had no agreed time: its time to live, which starts again once there is one.
+	ProvisionalTtlMs *uint64 `protobuf:"varint,8,opt,name=provisional_ttl_ms,json=provisionalTtlMs,proto3,oneof" json:"provisional_ttl_ms,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Edit) Reset() {
@@ -2813,6 +2815,13 @@ func (x *Edit) GetOldValueOmitted() bool {
 		return *x.OldValueOmitted
 	}
 	return false
+}
+
+func (x *Edit) GetProvisionalTtlMs() uint64 {
+	if x != nil && x.ProvisionalTtlMs != nil {
+		return *x.ProvisionalTtlMs
+	}
+	return 0
 }
 
 // Asks one node for the changes of the partitions that it leads. Any node passes it on.
@@ -6174,7 +6183,7 @@ const file_edgeward_v1_edgeward_proto_rawDesc = "" +
 	"\a_leader\"K\n" +
 	"\x06Change\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12'\n" +
-	"\x05edits\x18\x02 \x03(\v2\x11.edgeward.v1.EditR\x05edits\"\xea\x02\n" +
+	"\x05edits\x18\x02 \x03(\v2\x11.edgeward.v1.EditR\x05edits\"\xb4\x03\n" +
 	"\x04Edit\x12*\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x16.edgeward.v1.Edit.KindR\x04kind\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x14\n" +
@@ -6182,7 +6191,8 @@ const file_edgeward_v1_edgeward_proto_rawDesc = "" +
 	"\aexpired\x18\x04 \x01(\bR\aexpired\x12'\n" +
 	"\rexpires_at_ms\x18\x05 \x01(\x04H\x00R\vexpiresAtMs\x88\x01\x01\x12 \n" +
 	"\told_value\x18\x06 \x01(\fH\x01R\boldValue\x88\x01\x01\x12/\n" +
-	"\x11old_value_omitted\x18\a \x01(\bH\x02R\x0foldValueOmitted\x88\x01\x01\"B\n" +
+	"\x11old_value_omitted\x18\a \x01(\bH\x02R\x0foldValueOmitted\x88\x01\x01\x121\n" +
+	"\x12provisional_ttl_ms\x18\b \x01(\x04H\x03R\x10provisionalTtlMs\x88\x01\x01\"B\n" +
 	"\x04Kind\x12\f\n" +
 	"\bKIND_PUT\x10\x00\x12\x10\n" +
 	"\fKIND_DELETED\x10\x01\x12\x1a\n" +
@@ -6190,7 +6200,8 @@ const file_edgeward_v1_edgeward_proto_rawDesc = "" +
 	"\x0e_expires_at_msB\f\n" +
 	"\n" +
 	"_old_valueB\x14\n" +
-	"\x12_old_value_omitted\"\xe2\x01\n" +
+	"\x12_old_value_omittedB\x15\n" +
+	"\x13_provisional_ttl_ms\"\xe2\x01\n" +
 	"\vFeedRequest\x12\x1a\n" +
 	"\bkeyspace\x18\x01 \x01(\tR\bkeyspace\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\tR\x05group\x12\x1a\n" +

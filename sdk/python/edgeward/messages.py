@@ -323,6 +323,7 @@ class Edit:
     expires_at_ms: int | None = None
     old_value: bytes | None = None
     old_value_omitted: bool | None = None
+    provisional_ttl_ms: int | None = None
 
 
 @dataclass(slots=True)

@@ -3,7 +3,7 @@
 use std::time::{Duration, SystemTime};
 
 use edgeward_client::api::{self, Access, Fate, Grant, Reason};
-use edgeward_client::{Client, RequestId};
+use edgeward_client::{Client, RequestId, Transaction};
 use edgeward_link::{Cut, NodeFaults, Rules};
 use edgeward_server::Secrets;
 use edgeward_token::{ALL_KEYSPACES, whole_keyspaces};
@@ -198,6 +198,34 @@ fn a_zone_that_restarts_alone_expires_keys_once_an_operator_accepts_its_clocks()
     until("the write", || edgeward("put local/ada pass paid --ttl 1s").0 == Some(0));
     assert!(edgeward("cluster accept-time").1.contains("followed by n0, n1, n2"));
     until("the expiry", || edgeward("get local/ada pass").0 == Some(3));
+}
+
+/// The partition has several pages, so the backup gets a key that changes meanwhile from a watch.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_backup_from_a_leader_with_no_agreed_time_keeps_a_final_deadline_as_it_is() {
+    let cluster = TestCluster::running(1, &[]);
+    let client = cluster.client().await;
+    let ledger = client.partition("local", "ledger");
+    for key in ["a", "b", "c", "d"] {
+        ledger.put(key, vec![7; 900_000]).await.unwrap();
+    }
+    ledger.put_for("coins", "0", Duration::from_secs(3600)).await.unwrap();
+    let deadline = ledger.get("coins").await.unwrap().item.unwrap().expires_at_ms;
+    ZONE.iter().for_each(|node| _ = cluster.terminate(*node).unwrap());
+    cluster.set_rules(&wrong_by(-HOUR_MS, &ZONE)).unwrap();
+    cluster.start_and_wait();
+    until_refused(&cluster, true);
+
+    let add = move || ledger.transact(Transaction::new().add("coins", 1));
+    add().await.unwrap();
+    let adding = tokio::spawn(async move { while add().await.is_ok() {} });
+    run(&cluster, 0, "edgeward backup create local --to $OUT/backups");
+    adding.abort();
+    cluster.set_rules(&Rules::harmless()).unwrap();
+    until_agreed(&cluster, 0);
+    run(&cluster, 0, "edgeward restore $OUT/backups/* --into copy");
+    let restored = client.partition("copy", "ledger").get("coins").await.unwrap();
+    assert_eq!(restored.item.unwrap().expires_at_ms, deadline);
 }
 
 /// The cluster service's own method has no operator's clock to compare with.

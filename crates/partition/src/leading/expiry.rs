@@ -132,7 +132,7 @@ impl Expiry {
             (self.has_turn, self.extra_steps) = (false, 0);
             if let Some(now_ms) = lapsed_ms(env.view()) {
                 self.next_lapse_ms = ShortTime::default();
-                let clock = Clock { now_ms, level: env.view().catalog().level, ..Clock::default() };
+                let clock = stamp(Clock { now_ms, ..Clock::default() }, env.view());
                 return generation.propose(&Command::Lapse(clock), core, env);
             }
             expire_or_retire(generation, core, env);
@@ -239,8 +239,17 @@ fn overdue_leaves(core: &Core) -> Option<usize> {
 }
 
 fn step_clock(view: View) -> Clock {
-    let (has_jumped, level) = (has_time_jumped(view), view.catalog().level);
-    Clock { now_ms: view.agreed_ms(), horizon_ms: 0, is_agreed: true, has_jumped, level }
+    stamp(Clock { now_ms: view.agreed_ms(), is_agreed: true, ..Clock::default() }, view)
+}
+
+/// Adds what else the leader knows of the time, and the level.
+#[inline]
+pub(super) fn stamp(clock: Clock, view: View) -> Clock {
+    let clock = Clock { has_jumped: has_time_jumped(view), level: view.catalog().level, ..clock };
+    match clock.is_agreed {
+        true => clock,
+        false => Clock { reached_ms: view.time().reached_ms(view.now()).unwrap_or(0), ..clock },
+    }
 }
 
 pub(crate) fn items_of(finding: &Finding) -> &[Item] {
@@ -263,8 +272,7 @@ fn step_for(items: &[Item], clock: Clock) -> Command {
 
 fn expire_or_retire(generation: &mut Generation, core: &mut Core, env: &mut Env) {
     let (view, now_ms) = (env.view(), env.view().agreed_ms());
-    let (has_jumped, level) = (has_time_jumped(view), view.catalog().level);
-    let clock = Clock { has_jumped, level, ..Clock::agreed(now_ms, result_ttl_ms(core, view)) };
+    let clock = stamp(Clock::agreed(now_ms, result_ttl_ms(core, view)), view);
     if retirement_ms(core, env).is_none_or(|at| at > now_ms) {
         let has_old_results = large_results_expiry_ms(core, view).is_some_and(|at| at <= now_ms);
         let horizon_ms = if has_old_results { clock.horizon_ms } else { 0 };
@@ -279,7 +287,7 @@ fn expire_or_retire(generation: &mut Generation, core: &mut Core, env: &mut Env)
     let is_watched = core.content().cached().is_some_and(|it| it.changes_kept_until_ms() > 0);
     let is_told =
         if is_issued { !generation.is_epitaph_due_from_home(core, view) } else { has_told() };
-    if is_told && !(has_jumped && is_watched) {
+    if is_told && !(clock.has_jumped && is_watched) {
         generation.propose(&Command::Retire(clock), core, env);
     } else {
         env.wake(env.now() + ASK_AGAIN_AFTER);

@@ -64,7 +64,8 @@ fn cost_nanos(answer: &Answer) -> usize {
         | Edit::Traded { .. }
         | Edit::ExpiryBefore { .. }
         | Edit::SumBefore(_)
-        | Edit::ErasedAt(_) => cost(0),
+        | Edit::ErasedAt(_)
+        | Edit::Provisional { .. } => cost(0),
     };
     match answer {
         Answer::Found(Found { finding, .. }) => match finding {

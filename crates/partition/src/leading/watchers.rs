@@ -8,7 +8,7 @@ use std::time::Duration;
 use edgeward_cluster::{Instant, View, ms};
 use edgeward_schema::{Answer, Failure, Operation};
 use edgeward_store::limits::MAX_HISTORY_AGE_MS;
-use edgeward_store::{Changes, Command, Stage, Version};
+use edgeward_store::{Changes, Command, Lease, Stage, State, Version};
 
 use super::generation::Generation;
 use super::large_answers::LargeAnswers;
@@ -162,24 +162,26 @@ fn answer(
         env.answer(key, Err(Failure::Overloaded));
         return true;
     }
-    let now_ms = env.view().agreed_ms();
+    let now_ms = lease_time_ms(env.view());
     let changes = core.with_state(env, |state, pages| {
         if state.stage() == Stage::Open && !state.is_finished() && !state.is_sealed() {
-            let (until_ms, now_ms) = (state.changes_kept_until_ms(), state.now_ms().max(now_ms));
+            let left_ms = state.lease().left_ms(no_earlier_than_state(now_ms, state));
             if after == Operation::FROM_NOW {
                 let mark = || Ok(Changes { changes: vec![], through: state.version() });
-                return Ok((!needs_renewal(until_ms, now_ms)).then(mark));
+                // One that left now must be able to stay away for as long as it may.
+                return Ok((left_ms >= KEEP_CHANGES_MS - RENEW_CHANGES_MS).then(mark));
             }
             // One that has been away waits for the renewal, since it may leave again at once. For one
             // that stays, that was proposed a step or two ago.
-            let is_gone = until_ms == 0 && after < state.version() || after > state.version();
-            if until_ms < now_ms + MAX_HISTORY_AGE_MS && !is_gone {
+            let is_gone = state.changes_kept_until_ms() == 0 && after < state.version()
+                || after > state.version();
+            if left_ms < MAX_HISTORY_AGE_MS && !is_gone {
                 return Ok(None);
             }
         }
         let mut changes = state.changes(from, prefix, pages)?;
         if let Ok(found) = &mut changes {
-            state.mark_erased(found);
+            state.mark_erased(found, pages)?;
             watcher.searched = found.through;
         }
         // A long run of changes without a match is progress too: it is not searched again.
@@ -217,9 +219,23 @@ pub fn keep_after_jump_ms(view: View) -> Option<u64> {
     (since_ms < KEEP_CHANGES_MS).then(|| KEEP_CHANGES_MS - since_ms)
 }
 
-/// Whether a watcher that left now could not stay away for as long as it may.
-fn needs_renewal(kept_until_ms: u64, now_ms: u64) -> bool {
-    kept_until_ms < now_ms + KEEP_CHANGES_MS - RENEW_CHANGES_MS
+/// The time from which a lease may be counted. Below level 5 that is even a guess.
+fn lease_time_ms(view: View) -> Option<u64> {
+    (view.is_time_agreed() || !view.catalog().level.distrusts_guesses()).then(|| view.agreed_ms())
+}
+
+/// A state takes no lease that has ended by its own clock.
+fn no_earlier_than_state(now_ms: Option<u64>, state: &State) -> Option<u64> {
+    now_ms.map(|it| it.max(state.now_ms()))
+}
+
+/// A lease of so long from now, for a partition that has yet to be born.
+pub fn first_lease(keep_ms: u64, view: View) -> Lease {
+    lease_from(lease_time_ms(view), keep_ms)
+}
+
+fn lease_from(now_ms: Option<u64>, keep_ms: u64) -> Lease {
+    now_ms.map_or(Lease::provisional(keep_ms), |it| Lease::until(it + keep_ms))
 }
 
 /// Has the state keep its changes for a while longer, if it would soon stop.
@@ -264,14 +280,15 @@ fn keep_for(
     if !residency::load_head(core, env) {
         return false;
     }
-    let agreed_ms = env.view().agreed_ms();
+    let now_ms = lease_time_ms(env.view());
     let found = core.with_state(env, |state, _| {
-        let until_ms = state.now_ms().max(agreed_ms) + least_ms;
-        Ok((until_ms, state.is_finished() || state.changes_kept_until_ms() >= until_ms))
+        let now_ms = no_earlier_than_state(now_ms, state);
+        Ok((now_ms, state.is_finished() || state.lease().left_ms(now_ms) >= least_ms))
     });
-    let Some((until_ms, is_kept)) = found else { return false };
+    let Some((now_ms, is_kept)) = found else { return false };
     if !is_kept && generation.may_propose(core) {
-        generation.propose(&Command::KeepChanges { until_ms: until_ms + spare_ms }, core, env);
+        let until_ms = lease_from(now_ms, least_ms + spare_ms).to_number();
+        generation.propose(&Command::KeepChanges { until_ms }, core, env);
     }
     is_kept
 }

@@ -274,25 +274,30 @@ pub(super) fn take_expiries(changes: &mut [store::Change]) -> Vec<api::Partition
 
 pub(super) fn change(change: store::Change) -> api::Change {
     use api::edit::Kind;
-    let edit = |edit| {
-        let expires_at_ms =
-            if let Edit::Put { expires_at_ms, .. } = edit { expires_at_ms } else { None };
-        let (kind, key, value, expired) = match edit {
-            Edit::Put { key, value, .. } => (Kind::Put, key, value, false),
-            Edit::Deleted { key, expired } => (Kind::Deleted, key, Default::default(), expired),
+    let mut edits = Vec::<api::Edit>::with_capacity(change.edits.len());
+    for edit in change.edits {
+        let of_kind = |kind: Kind| api::Edit { kind: kind.into(), ..Default::default() };
+        edits.push(match edit {
+            Edit::Put { key, value, expires_at_ms } => {
+                api::Edit { key, value, expires_at_ms, ..of_kind(Kind::Put) }
+            }
+            Edit::Deleted { key, expired } => api::Edit { key, expired, ..of_kind(Kind::Deleted) },
+            Edit::PartitionDeleted { expired } => {
+                api::Edit { expired, ..of_kind(Kind::PartitionDeleted) }
+            }
+            Edit::Provisional { ttl_ms } => {
+                edits.last_mut().into_iter().for_each(|put| put.provisional_ttl_ms = Some(ttl_ms));
+                continue;
+            }
             Edit::Traded { .. }
             | Edit::ExpiryBefore { .. }
             | Edit::SumBefore(_)
             | Edit::ErasedAt(_) => {
                 unreachable!("a backup is told of these apart")
             }
-            Edit::PartitionDeleted { expired } => {
-                (Kind::PartitionDeleted, Default::default(), Default::default(), expired)
-            }
-        };
-        api::Edit { kind: kind.into(), key, value, expired, expires_at_ms, ..Default::default() }
-    };
-    api::Change { version: change.version.0, edits: change.edits.into_iter().map(edit).collect() }
+        });
+    }
+    api::Change { version: change.version.0, edits }
 }
 
 pub(super) fn intent(intent: node::IntentView) -> api::Intent {

@@ -19,6 +19,7 @@ use edgeward_topology::NodeId;
 
 use super::allowance::Allowance;
 use super::answers::{self, Asked};
+use super::arrival::Arrival;
 use super::connection::Connection;
 use super::denials::Denials;
 use super::issuing::{self, Terms};
@@ -45,7 +46,7 @@ pub(super) struct Caller {
     identity: Identity,
     origin: NodeId,
     /// When it was opened. No token is newer than that, whatever it says.
-    began_ms: u64,
+    began: Arrival,
     /// Whether its reads have no say in where partitions are led.
     is_observer: bool,
     /// Where the time went of the first request that was served by itself.
@@ -71,8 +72,8 @@ pub(super) struct Admitted {
     issued: Option<Arc<OnceLock<Bytes>>>,
     /// The group whose feed it polls, or zero.
     group: GroupId,
-    /// For a watch, see [`Caller::since_ms`].
-    pub(super) since_ms: u64,
+    /// For a watch, see [`Caller::arrival`].
+    pub(super) arrival: Arrival,
 }
 
 impl Caller {
@@ -87,7 +88,7 @@ impl Caller {
     ) -> Result<Self, Error> {
         let (catalog, origin) = (handle.catalog(), handle.me());
         let mut caller = Self {
-            began_ms: handle.unix_ms(),
+            began: Arrival::now(&handle),
             handle,
             denials,
             subscriptions,
@@ -146,13 +147,13 @@ impl Caller {
         &self.subscriptions
     }
 
-    /// A watch does not give it what was erased before this time, at which its token was made.
+    /// A watch does not give it what was erased before this, when its token was made.
     /// Admins could read that from a feed or a backup.
-    fn since_ms(&self, address: &Address) -> u64 {
+    fn arrival(&self, address: &Address) -> Arrival {
         let is_admin = self.check_keyspace(Access::Admin, Some(address.keyspace())).is_ok();
         self.token()
             .filter(|_| !is_admin)
-            .map_or(0, |it| it.claims().issued_ms().min(self.began_ms))
+            .map_or_else(Arrival::default, |it| self.began.with_token(it.claims().issued_ms()))
     }
 
     /// Connections take turns in the node's admission queue, and each is known by its address.
@@ -245,10 +246,11 @@ impl Caller {
         };
         let watches = if self.player().is_some() { Pool::PlayersWatches } else { Pool::Watches };
         let pool = if request.operation.is_long_poll() { watches } else { Pool::Calls };
-        let since_ms = if pool == Pool::Calls { 0 } else { self.since_ms(&request.address) };
+        let arrival =
+            if pool == Pool::Calls { Arrival::default() } else { self.arrival(&request.address) };
         let room = self.connection.quota.take(pool, payload(&request));
         let room = room.inspect_err(|_| _ = self.handle.metrics().shed_requests.inc())?;
-        Ok((Admitted { asked, room, issued: issues.then(Arc::default), group, since_ms }, request))
+        Ok((Admitted { asked, room, issued: issues.then(Arc::default), group, arrival }, request))
     }
 
     /// Says who has sent a request.
@@ -401,7 +403,7 @@ impl Caller {
             return reply::Response::Error(answers::withheld(admitted.asked, error.clone()));
         }
         if let Ok(Answer::Changes(told)) = &mut response.result
-            && told.take_erased_ms().is_some_and(|it| it < admitted.since_ms)
+            && told.take_erasure().is_some_and(|it| admitted.arrival.is_after(it))
         {
             let message = "the partition was deleted before this token was made: take a snapshot";
             return reply::Response::Error(Error::new(Reason::ChangesGone, message));

@@ -155,7 +155,7 @@ fn record(record: Record, party: &Party, may_read: impl Fn(&str) -> bool) -> api
                     it.trades_sum = Some(trades_sum);
                     true
                 }
-                Edit::Put { .. } | Edit::Deleted { .. } => true,
+                Edit::Put { .. } | Edit::Deleted { .. } | Edit::Provisional { .. } => true,
             });
             it.edits = answers::change(Change { version, edits }).edits;
             for (edit, old) in it.edits.iter_mut().zip(old_values) {

@@ -12,6 +12,7 @@
 
 mod allowance;
 mod answers;
+mod arrival;
 mod backlog;
 mod body_quota;
 mod caller;

@@ -14,13 +14,14 @@ use edgeward_api::WatchResponse;
 use edgeward_flow::{Recent, Stretch};
 use edgeward_link::now_us;
 use edgeward_node::{Answer, Client, Operation, PartitionId, Request, Response};
-use edgeward_store::Version;
+use edgeward_store::{Date, Version};
 use edgeward_topology::NodeId;
 use prost::Message;
 use slab::Slab;
 use tokio::sync::mpsc;
 
 use super::answers;
+use super::arrival::{Arrival, date_now};
 use crate::{NodeHandle, ReplySink, Trace};
 
 /// A leader holds a step for 5 s if it has this long.
@@ -75,7 +76,7 @@ struct State {
 pub(super) struct Encoded {
     pub(super) bytes: Bytes,
     /// When it arrived, or was erased if that is earlier. For a newer token only the leader can tell.
-    stood_ms: u64,
+    stood: Date,
 }
 
 /// The partition's leader and its successor.
@@ -100,7 +101,7 @@ impl Subscriptions {
     pub(super) fn join(
         &self,
         request: &Request,
-        since_ms: u64,
+        arrival: Arrival,
     ) -> Option<(Arc<Subscription>, u64)> {
         let Operation::Changes { after, prefix } = &request.operation else { return None };
         let mut table = self.table();
@@ -110,7 +111,7 @@ impl Subscriptions {
         let key = (request.address.id(), prefix.clone(), request.origin == NodeId::NOBODY);
         let new = |key: &Key| Subscription::new(key.clone(), after.0);
         let subscription = table.by_key.entry(key).or_insert_with_key(new);
-        let is_covered = subscription.state().after(after.0, since_ms, usize::MAX).is_some();
+        let is_covered = subscription.state().after(after.0, arrival, usize::MAX).is_some();
         is_covered.then(|| (subscription.clone(), after.0))
     }
 
@@ -119,12 +120,12 @@ impl Subscriptions {
     pub(super) fn poll(
         self: &Arc<Self>,
         subscription: &Arc<Subscription>,
-        (after, since_ms, most_bytes, wants_mark): (u64, u64, usize, bool),
+        (after, arrival, most_bytes, wants_mark): (u64, Arrival, usize, bool),
         (client, request): (Client, &Request),
         cx: &Context<'_>,
     ) -> Poll<News> {
         let mut state = subscription.state();
-        let Some(stretch) = state.after(after, since_ms, most_bytes) else {
+        let Some(stretch) = state.after(after, arrival, most_bytes) else {
             return Poll::Ready(News::Over);
         };
         let is_current = || state.answered_us.is_some_and(|it| now_us() < it + CURRENT_US);
@@ -169,8 +170,8 @@ impl Subscriptions {
         let Response { leader, successor, result } = response;
         let told = match result {
             Ok(Answer::Changes(mut told)) => {
-                let stood_ms = told.take_erased_ms().unwrap_or(u64::MAX).min(self.handle.unix_ms());
-                let changes = told.changes.into_iter().map(|it| encode(it, stood_ms));
+                let stood = told.take_erasure().unwrap_or_else(|| date_now(&self.handle));
+                let changes = told.changes.into_iter().map(|it| encode(it, stood));
                 Ok((Vec::from_iter(changes), told.through))
             }
             result => Err(Box::new(Response { leader, successor, result })),
@@ -235,17 +236,17 @@ impl Subscription {
 }
 
 impl State {
-    fn after(&self, after: u64, since_ms: u64, most_bytes: usize) -> Option<Stretch<Encoded>> {
+    fn after(&self, after: u64, arrival: Arrival, most_bytes: usize) -> Option<Stretch<Encoded>> {
         let stretch = self.recent.after(after, most_bytes)?;
-        stretch.changes.iter().all(|it| it.stood_ms >= since_ms).then_some(stretch)
+        stretch.changes.iter().all(|it| !arrival.is_after(it.stood)).then_some(stretch)
     }
 }
 
-fn encode(change: edgeward_store::Change, stood_ms: u64) -> (u64, usize, Encoded) {
+fn encode(change: edgeward_store::Change, stood: Date) -> (u64, usize, Encoded) {
     let version = change.version.0;
     let alone = WatchResponse { changes: vec![answers::change(change)], ..Default::default() };
     let encoded = alone.encode_to_vec();
-    (version, encoded.len() + OVERHEAD_BYTES, Encoded { bytes: encoded.into(), stood_ms })
+    (version, encoded.len() + OVERHEAD_BYTES, Encoded { bytes: encoded.into(), stood })
 }
 
 async fn take_answers(
@@ -293,8 +294,10 @@ mod tests {
         }
 
         fn told(&self, subscription: &Arc<Subscription>, after: u64, wants_mark: bool) -> String {
-            let (cx, wanted) =
-                (Context::from_waker(Waker::noop()), (after, 0, usize::MAX, wants_mark));
+            let (cx, wanted) = (
+                Context::from_waker(Waker::noop()),
+                (after, Arrival::default(), usize::MAX, wants_mark),
+            );
             match self.0.poll(subscription, wanted, (Client::LOCAL, &step(after)), &cx) {
                 Poll::Ready(News::Changes(it, _)) => {
                     format!("{} to {}", it.changes.len(), it.through)
@@ -325,28 +328,29 @@ mod tests {
     #[tokio::test]
     async fn a_crowd_shares_one_step_and_gets_no_mark_from_a_node_that_hears_nothing() {
         let mut bench = Bench::new(1 << 20);
-        let crowd = Vec::from_iter((0..100).map(|_| bench.0.join(&step(7), 0).unwrap().0));
+        let crowd =
+            Vec::from_iter((0..100).map(|_| bench.0.join(&step(7), Arrival::default()).unwrap().0));
         assert!(crowd.iter().all(|it| bench.told(it, 7, true) == "nothing"));
         bench.answer(7, false);
         assert!(crowd.iter().all(|it| bench.told(it, 7, false) == "1 to 8"));
         assert_eq!(
-            [6, 7, 8, 9].map(|it| bench.0.join(&step(it), 0).is_some()),
+            [6, 7, 8, 9].map(|it| bench.0.join(&step(it), Arrival::default()).is_some()),
             [false, true, true, false]
         );
         assert_eq!([true, false].map(|it| bench.told(&crowd[0], 8, it)), ["0 to 8", "nothing"]);
         bench.answer(8, true);
         assert_eq!([7, 8].map(|it| bench.told(&crowd[0], it, true)), ["over", "failed"]);
-        assert!(bench.0.join(&step(6), 0).is_some() && bench.0.table().bytes == 0);
+        assert!(bench.0.join(&step(6), Arrival::default()).is_some() && bench.0.table().bytes == 0);
     }
 
     #[tokio::test]
     async fn beyond_its_memory_it_sends_watchers_to_the_leader() {
         let mut bench = Bench::new(1);
-        let subscription = bench.0.join(&step(7), 0).unwrap().0;
+        let subscription = bench.0.join(&step(7), Arrival::default()).unwrap().0;
         for after in [7, 8] {
             assert_eq!(bench.told(&subscription, after, false), "nothing");
             bench.answer(after, false);
-            assert_eq!(bench.0.join(&step(8), 0).is_some(), after == 8);
+            assert_eq!(bench.0.join(&step(8), Arrival::default()).is_some(), after == 8);
         }
         assert_eq!(bench.told(&subscription, 8, false), "over");
     }

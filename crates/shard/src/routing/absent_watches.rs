@@ -87,10 +87,10 @@ impl Watched {
         ends_ms.map_or(Self::Now, |it| Self::Until(it, item.version))
     }
 
-    /// Until when the new partition must keep its changes, or zero.
-    pub(super) fn keep_changes_until_ms(self, view: View) -> u64 {
+    /// For how long the new partition must keep its changes, or zero.
+    pub(super) fn keep_ms(self, view: View) -> u64 {
         let now_ms = view.agreed_ms();
-        let keep_ms = match self {
+        match self {
             Self::No => 0,
             // After a jump of the time, the marker's end may only seem to have come.
             Self::Until(ends_ms, _) if view.is_time_agreed() => {
@@ -98,8 +98,7 @@ impl Watched {
                 left_ms.max(keep_after_jump_ms(view).unwrap_or(0))
             }
             Self::Until(..) | Self::Now => KEEP_CHANGES_MS,
-        };
-        if keep_ms == 0 { 0 } else { now_ms + keep_ms }
+        }
     }
 
     /// Tests of the shared marker and of the name's own, which hold unless somebody has watched it later.

@@ -96,7 +96,9 @@ fn plan_partition(
     let is_tentative =
         view.catalog().level >= Level::TRADES && may_fail_on_empty(pending.operation());
     let for_backup_ms = view.catalog().changes_kept_until_ms(address.keyspace(), view.agreed_ms());
-    let keep_changes_until_ms = watched.keep_changes_until_ms(view).max(for_backup_ms);
+    let keep_ms = watched.keep_ms(view).max(for_backup_ms.saturating_sub(view.agreed_ms()));
+    let keep_changes_until_ms =
+        if keep_ms == 0 { 0 } else { edgeward_partition::first_lease(keep_ms, view).to_number() };
     // If it named disks that are gone, nobody could be elected, and the name would have to wait.
     let mut undecided = configuration.members().to_vec();
     undecided.retain(|member| view.peers().is_undecided(member.node));

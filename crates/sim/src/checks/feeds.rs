@@ -292,7 +292,8 @@ fn apply(edit: &Edit, values: &mut BTreeMap<Key, Value>) -> Option<Option<Value>
         Edit::Traded { .. }
         | Edit::ExpiryBefore { .. }
         | Edit::SumBefore(_)
-        | Edit::ErasedAt(_) => {}
+        | Edit::ErasedAt(_)
+        | Edit::Provisional { .. } => {}
     }
     None
 }

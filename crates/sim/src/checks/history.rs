@@ -316,11 +316,13 @@ fn change(change: &Change) -> history::Change {
         Edit::Traded { .. }
         | Edit::ExpiryBefore { .. }
         | Edit::SumBefore(_)
-        | Edit::ErasedAt(_) => {
+        | Edit::ErasedAt(_)
+        | Edit::Provisional { .. } => {
             unreachable!("no watcher sees it")
         }
     };
-    match change.edits.iter().map(edit).collect() {
+    let edits = change.edits.iter().filter(|it| !matches!(it, Edit::Provisional { .. }));
+    match edits.map(edit).collect() {
         Some(edits) => history::Change::Edits { version, edits },
         None => history::Change::PartitionDeleted { version },
     }

@@ -190,7 +190,7 @@ impl Cluster {
         say!(self, "answer {} from {node}: {:?}", ticket.0, response.result);
         if let Ok(Answer::Changes(told)) = &mut response.result {
             // These clients were there before any deletion.
-            told.take_erased_ms();
+            told.take_erasure();
         }
         self.checks.answers.answered(node, ticket, &response, self.agenda.now())?;
         if self.end_poll(ticket, Some(&response))? {

@@ -3,7 +3,7 @@
 use edgeward_node::{Answer, Failure, Fate, Operation, Phase};
 use edgeward_sim::{Cluster, Harm, Nodes, Plan, Violation};
 use edgeward_store::{
-    Action, Finding, Found, Read, Rejection, RequestId, Transaction, Version, Write,
+    Action, Finding, Found, Level, Read, Rejection, RequestId, Transaction, Version, Write,
 };
 use edgeward_topology::{NodeId, Tolerance, ZoneId};
 
@@ -404,6 +404,41 @@ fn a_watcher_misses_nothing_by_a_time_that_is_a_guess() -> Result<(), Violation>
     })
 }
 
+/// The partition's own clock is as slow, since it has been idle. It may leave the zone that saw the guess.
+#[test]
+fn a_watcher_misses_nothing_when_slow_clocks_give_way_to_the_agreed_time() -> Result<(), Violation>
+{
+    check_watcher_after_slow_clocks(Level::NEWEST)
+}
+
+fn check_watcher_after_slow_clocks(level: Level) -> Result<(), Violation> {
+    for leader in [HOME, NodeId(3)] {
+        let mut plan = Plan::calm([3, 3, 1], &[Tolerance::LOCAL; 2]);
+        plan.settings.limits.level = level;
+        let (mut cluster, zone) = start(plan)?;
+        cluster.wait(600_000)?;
+        cluster.log_time();
+        cluster.wait(100)?;
+        cluster.inflict(Harm::ClockJump(-WEEK_MS).on(zone));
+        cluster.isolate(zone);
+        restart_cut_off(&mut cluster, zone)?;
+        let watch = |cluster: &mut Cluster, after| {
+            cluster.ask(HOME, LOCAL, Operation::Changes { after, prefix: "".into() })
+        };
+        let Ok(Answer::Changes(mark)) = watch(&mut cluster, Operation::FROM_NOW)? else { panic!() };
+        assert!(cluster.try_put(HOME, LOCAL)?.is_ok());
+        cluster.heal();
+        cluster.wait(5000)?;
+        cluster.move_to(LOCAL, leader)?;
+        assert!(cluster.try_put(leader, LOCAL)?.is_ok());
+        match watch(&mut cluster, mark.through)? {
+            Ok(Answer::Changes(told)) => assert_eq!(told.changes.len(), 2),
+            other => panic!("{other:?}"),
+        }
+    }
+    Ok(())
+}
+
 /// The zone's disks have the new time by then, so they show no jump.
 fn check_watcher_after_jump(
     zones: usize,
@@ -627,6 +662,12 @@ fn a_key_that_was_put_while_most_zones_were_behind_outlives_their_correction()
 
 mod known_issues {
     use super::*;
+
+    #[test]
+    #[should_panic(expected = "ChangesGone")]
+    fn a_watcher_misses_nothing_after_slow_clocks_before_finalize() {
+        check_watcher_after_slow_clocks(Level::FOURTH).unwrap();
+    }
 
     #[test]
     #[should_panic(expected = "a timely ID gave Err(Rejected(RequestIdExpired))")]

@@ -245,7 +245,8 @@ impl Model {
                     | Edit::Traded { .. }
                     | Edit::ExpiryBefore { .. }
                     | Edit::SumBefore(_)
-                    | Edit::ErasedAt(_) => {
+                    | Edit::ErasedAt(_)
+                    | Edit::Provisional { .. } => {
                         unreachable!("no action does that")
                     }
                 }

@@ -202,7 +202,8 @@ fn check_changes(replica: &mut Replica, model: &Model, after: u64, prefix: &[u8]
             Edit::Traded { .. }
             | Edit::ExpiryBefore { .. }
             | Edit::SumBefore(_)
-            | Edit::ErasedAt(_) => false,
+            | Edit::ErasedAt(_)
+            | Edit::Provisional { .. } => false,
         });
     }
     expected.retain(|change| !change.edits.is_empty());

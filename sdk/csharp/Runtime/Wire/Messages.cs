@@ -950,6 +950,7 @@ namespace Edgeward.Wire
         public long? ExpiresAtMs => _expiresAtMs.Field == 5 ? _expiresAtMs.Integer : (long?)null;
         public Bytes? OldValue => _oldValue.Field == 6 ? _oldValue.Blob() : (Bytes?)null;
         public bool? OldValueOmitted => _oldValueOmitted.Field == 7 ? _oldValueOmitted.Boolean : (bool?)null;
+        public long? ProvisionalTtlMs => _provisionalTtlMs.Field == 8 ? _provisionalTtlMs.Integer : (long?)null;
         private readonly ProtoReader _kind;
         private readonly ProtoReader _key;
         private readonly ProtoReader _value;
@@ -957,6 +958,7 @@ namespace Edgeward.Wire
         private readonly ProtoReader _expiresAtMs;
         private readonly ProtoReader _oldValue;
         private readonly ProtoReader _oldValueOmitted;
+        private readonly ProtoReader _provisionalTtlMs;
         public EditMessage(ProtoReader from) : this()
         {
             while (from.MoveNext())
@@ -970,6 +972,7 @@ namespace Edgeward.Wire
                     case 5: _expiresAtMs = from; break;
                     case 6: _oldValue = from; break;
                     case 7: _oldValueOmitted = from; break;
+                    case 8: _provisionalTtlMs = from; break;
                 }
             }
         }

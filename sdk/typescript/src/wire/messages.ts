@@ -1157,10 +1157,11 @@ export interface Edit {
   expiresAtMs: number | undefined;
   oldValue: Uint8Array | undefined;
   oldValueOmitted: boolean | undefined;
+  provisionalTtlMs: number | undefined;
 }
 
 export function readEdit(from: Reader): Edit {
-  const it: Edit = { kind: 0, key: "", value: EMPTY, expired: false, expiresAtMs: undefined, oldValue: undefined, oldValueOmitted: undefined };
+  const it: Edit = { kind: 0, key: "", value: EMPTY, expired: false, expiresAtMs: undefined, oldValue: undefined, oldValueOmitted: undefined, provisionalTtlMs: undefined };
   for (let field; (field = from.next());) {
     if (field === 1) it.kind = from.uint();
     else if (field === 2) it.key = from.text();
@@ -1169,6 +1170,7 @@ export function readEdit(from: Reader): Edit {
     else if (field === 5) it.expiresAtMs = from.uint();
     else if (field === 6) it.oldValue = from.bytes();
     else if (field === 7) it.oldValueOmitted = from.bool();
+    else if (field === 8) it.provisionalTtlMs = from.uint();
   }
   return it;
 }

@@ -59,7 +59,7 @@ impl Pushed {
         (subscription, after): (Arc<Subscription>, u64),
     ) -> Self {
         // A first step must reach the node before the writes that follow it, or their changes are not kept.
-        let (wanted, step) = ((after, admitted.since_ms, 0, false), (caller.client(), &request));
+        let (wanted, step) = ((after, admitted.arrival, 0, false), (caller.client(), &request));
         _ = caller.subscriptions().poll(
             &subscription,
             wanted,
@@ -88,7 +88,7 @@ impl Pushed {
             self.alarm.as_mut().reset(self.deadline);
         }
         let (wanted, all) = (
-            (self.after, self.admitted.since_ms, self.bytes, self.wants_mark),
+            (self.after, self.admitted.arrival, self.bytes, self.wants_mark),
             self.caller.subscriptions(),
         );
         let step = (self.caller.client(), &self.request);
