@@ -181,6 +181,12 @@ Tokens that had ended, and clients that could stop a node.
 
 ## Recovery
 
+- [A recorder fell behind with idle cores, and nothing told of its gaps](a-recorder-that-fell-behind.md)
+- [A recorder deleted what rewinds needed, and kept what nobody did](what-a-recorder-kept.md)
+- [A recorder's one label lost its past, its start, or a group](a-recorders-label.md)
+- [A trail was skipped for a machine's clock](a-trail-skipped-for-a-clock.md)
+- [Erasures that hid too much, or too little](erasures-that-hid-too-much-or-too-little.md)
+- [A backup that ran beside a drop was complete, and empty](a-backup-under-a-drop.md)
 - [A registry followed its match onto the disks that were wiped](a-registry-that-follows-its-match.md).
 Backups, restores, imports and lost zones.
 

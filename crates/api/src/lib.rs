@@ -42,6 +42,12 @@ pub fn ends_at_ms(partition: &[u8]) -> Option<u64> {
     Some(parse_issued(partition)?.1)
 }
 
+/// For an issued name, the time in the ID of the request that asked for it.
+pub fn issued_ms(partition: &[u8]) -> Option<u64> {
+    let time = parse_issued(partition).and(partition.last_chunk::<32>())?.first_chunk::<12>()?;
+    u64::from_str_radix(str::from_utf8(time).ok()?, 16).ok()
+}
+
 /// Its birth zone and its end.
 fn parse_issued(partition: &[u8]) -> Option<(&str, u64)> {
     let mut parts = partition.rsplitn(4, |byte| *byte == b'~');

@@ -14,20 +14,26 @@ use edgeward_client::api::{
     Item, Keyspace, ListKeyspacesRequest, ListPartitionsRequest, TrackRestoreRequest,
 };
 use edgeward_client::{Client, ClusterClient, Error, Fate, Reason};
+use edgeward_store::Level;
 use futures_util::future::join_all;
 use tokio::sync::{Mutex, OnceCell, Semaphore, SemaphorePermit};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
-use crate::clock::{check_time, unix_ms};
+use crate::Partial;
+use crate::clock::{Clock, Now, check_time, unix_ms};
 
 /// Longer than a node keeps trying.
 pub(crate) const ATTEMPT: Duration = Duration::from_secs(7);
+/// For how long a node is waited for, if it is asked only because the root partition is silent.
+const NODE_TIME: Duration = Duration::from_secs(3);
 const PAUSE: Duration = Duration::from_millis(200);
 /// What a call is charged besides its keys and values, so that tiny partitions are paced too.
 const CALL_BYTES: usize = 4 << 10;
 
 /// The pages that a backup or an export holds at once should take about this much together.
 const FETCHED_BYTES: usize = 64 << 20;
+/// A listing's first page reads no more of the directory's partitions.
+const DIRECTORIES_PER_PAGE: u32 = 64;
 const MAX_NAME_BYTES: usize = 256;
 const MAX_PAGE_BYTES: usize = 1 << 20;
 
@@ -63,6 +69,7 @@ pub struct Admin {
     progress: Box<dyn Fn(u64, u64)>,
     pub(crate) on_unpinned: fn(&str, &str),
     time_checked: OnceCell<u64>,
+    pub(crate) clock: Clock,
 }
 
 /// What the directory and the catalog say about a keyspace.
@@ -102,6 +109,7 @@ impl Admin {
             progress,
             on_unpinned: |_, _| {},
             time_checked,
+            clock: Clock::default(),
         }
     }
 
@@ -114,6 +122,29 @@ impl Admin {
     pub async fn cluster_id(&self, keyspace: &str) -> Result<String, Error> {
         let request = IdentifyClusterRequest { keyspace: keyspace.into() };
         Ok(self.call(async |mut it| it.identify_cluster(request.clone()).await).await?.id)
+    }
+
+    /// The level that a node knows of. The cluster's is no lower.
+    pub(crate) async fn level(&self) -> Result<Level, Error> {
+        let status =
+            self.call(async |mut it| it.get_status(GetStatusRequest::default()).await).await?;
+        Ok(Level::new(status.level).unwrap_or_default())
+    }
+
+    /// The agreed time in milliseconds since 1970, or this machine's if the cluster has none.
+    pub async fn now_ms(&self, keyspace: &str) -> Result<u64> {
+        Ok(self.now(keyspace).await?.ms)
+    }
+
+    /// Sets its clock by a node's agreed time, and reads it. It needs no quorum.
+    pub(crate) async fn now(&self, keyspace: &str) -> Result<Now> {
+        let skipped = Vec::from_iter(0..DIRECTORIES_PER_PAGE);
+        let request =
+            ListPartitionsRequest { keyspace: keyspace.into(), skipped, ..Default::default() };
+        let page = self.call(async |mut it| it.list_partitions(request.clone()).await).await;
+        let page = page.map_err(|error| anyhow!("cannot tell the cluster's time: {error}"))?;
+        page.agreed_ms.into_iter().for_each(|it| self.clock.set(it));
+        Ok(self.clock.now())
     }
 
     /// Whether the cluster is at level 3 or above. A node may have yet to hear of that, so only the root
@@ -280,9 +311,7 @@ impl Admin {
         let request = ListKeyspacesRequest { all_editions: true, newest: false };
         let find = async |mut node: ClusterClient| {
             let listed = node.list_keyspaces(request).await?.into_inner();
-            if let Some(keyspace) =
-                listed.keyspaces.into_iter().find(|it| it.name == name || it.edition == name)
-            {
+            if let Some(keyspace) = named(listed.keyspaces, name) {
                 return Ok(tonic::Response::new(keyspace));
             }
             let request = ListPartitionsRequest { keyspace: name.into(), ..Default::default() };
@@ -295,31 +324,71 @@ impl Admin {
         }
     }
 
-    /// Like [`Self::keyspace`], in the edition that the root partition has, if that can be reached.
+    /// Like [`Self::keyspace`], as the root partition has it. It fails if that cannot be asked.
     pub(crate) async fn newest_keyspace(&self, name: &str) -> Result<Option<Keyspace>> {
         let request = ListKeyspacesRequest { all_editions: true, newest: true };
-        let listed = self.attempt(async |mut it| it.list_keyspaces(request).await).await;
-        let mut listed = listed.unwrap_or_default().keyspaces.into_iter();
-        match listed.find(|it| it.name == name || it.edition == name) {
+        let listed = self.call(async |mut it| it.list_keyspaces(request).await).await;
+        let listed = listed.map_err(|it| anyhow!("cannot tell which edition {name} has: {it}"))?;
+        match named(listed.keyspaces, name) {
             Some(keyspace) => Ok(Some(keyspace)),
+            // The list leaves out what the token may not read, and this says so.
             None => self.keyspace(name).await,
+        }
+    }
+
+    /// For the commands that must work when the root partition is lost. If that is silent, it gives the latest edition
+    /// that any node knows of, and false.
+    pub(crate) async fn last_known_keyspace(&self, name: &str) -> Result<(Option<Keyspace>, bool)> {
+        let request = ListKeyspacesRequest { all_editions: true, newest: true };
+        if let Ok(listed) = self.attempt(async |mut it| it.list_keyspaces(request).await).await {
+            return match named(listed.keyspaces, name) {
+                Some(keyspace) => Ok((Some(keyspace), true)),
+                None => Ok((self.keyspace(name).await?, true)),
+            };
+        }
+        let ask = async |node| {
+            let (mut node, request) = (
+                self.client.cluster(Some(node)).await.ok()?,
+                ListKeyspacesRequest { newest: false, ..request },
+            );
+            named(node.list_keyspaces(request).await.ok()?.into_inner().keyspaces, name)
+        };
+        let topology = self.client.topology();
+        let nodes = topology.zones.iter().flat_map(|it| &it.sites).flat_map(|it| &it.nodes);
+        let answers = join_all(nodes.map(|it| timeout(NODE_TIME, ask(it.id)))).await;
+        match answers
+            .into_iter()
+            .flatten()
+            .flatten()
+            .max_by_key(|it| (it.edition.len(), it.edition.clone()))
+        {
+            Some(keyspace) => Ok((Some(keyspace), false)),
+            None => Ok((self.keyspace(name).await?, false)),
         }
     }
 
     /// The name that means the keyspace's present edition whichever is published later. It is the keyspace's
     /// own below level 4, or if there is no such keyspace.
     pub async fn edition(&self, keyspace: &str) -> Result<String> {
-        let edition = self.newest_keyspace(keyspace).await?.map(|it| it.edition);
-        Ok(edition.filter(|it| !it.is_empty()).unwrap_or_else(|| keyspace.into()))
+        Ok(edition_of(self.newest_keyspace(keyspace).await?, keyspace))
     }
 
-    /// The partitions whose names begin with `prefix`, in order, and the registries that could not be
-    /// read, whose issued names are missing from those. It needs only read access.
-    pub async fn partitions(
+    /// The same for the recovery from a loss, which rebuilds a lost root partition from what the nodes know.
+    pub async fn last_known_edition(&self, keyspace: &str) -> Result<String> {
+        Ok(edition_of(self.last_known_keyspace(keyspace).await?.0, keyspace))
+    }
+
+    /// The partitions whose names begin with `prefix`, in order. It needs only read access.
+    pub async fn partitions(&self, keyspace: &str, prefix: Bytes) -> Result<Vec<Entry>> {
+        self.partitions_heard(keyspace, prefix).await?.whole()
+    }
+
+    /// The same, as far as the registries can be read.
+    pub async fn partitions_heard(
         &self,
         keyspace: &str,
         prefix: Bytes,
-    ) -> Result<(Vec<Entry>, Vec<Bytes>)> {
+    ) -> Result<Partial<Vec<Entry>>> {
         self.partitions_with(ListPartitionsRequest {
             keyspace: keyspace.into(),
             prefix,
@@ -328,13 +397,13 @@ impl Admin {
         .await
     }
 
-    /// Like [`Self::partitions`], with any request for a first page.
+    /// Like [`Self::partitions_heard`], with any request for a first page.
     pub async fn partitions_with(
         &self,
         request: ListPartitionsRequest,
-    ) -> Result<(Vec<Entry>, Vec<Bytes>)> {
+    ) -> Result<Partial<Vec<Entry>>> {
         let listing = self.list_with(request, &BTreeSet::new()).await?;
-        Ok((listing.entries, listing.unread))
+        Ok(Partial::new(listing.entries, listing.unread))
     }
 
     /// Every partition in order, the registries included. Those that are `skipped` count as unread.
@@ -424,6 +493,14 @@ impl Admin {
         let (pages, bytes) = self.fetched.get();
         bytes.div_ceil(pages)
     }
+}
+
+fn named(all: Vec<Keyspace>, name: &str) -> Option<Keyspace> {
+    all.into_iter().find(|it| it.name == name || it.edition == name)
+}
+
+fn edition_of(found: Option<Keyspace>, name: &str) -> String {
+    found.map(|it| it.edition).filter(|it| !it.is_empty()).unwrap_or_else(|| name.into())
 }
 
 /// The bytes of the keys and values.

@@ -1,13 +1,42 @@
-//! This machine's clock, and what it says of the cluster's.
+//! The cluster's time, and this machine's.
+//!
+//! **The rule: whatever is stored is dated by the cluster's agreed time, or says that it is not.** The machines that
+//! run these commands need no right clocks, so no two of their dates can be compared.
 
-use std::time::{SystemTime, UNIX_EPOCH};
+use std::cell::Cell;
+use std::time::{Instant, SystemTime, UNIX_EPOCH};
 
 use edgeward_client::{Error, Reason};
 
 /// As far as a client's clock may be ahead of the agreed time, that may be ahead of an operator's.
 const MAX_LEAD_MS: u64 = 60_000;
 
-/// Milliseconds since 1970.
+/// A time in milliseconds since 1970.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Now {
+    pub(crate) ms: u64,
+    /// Otherwise the cluster has had no agreed time to give, and it is this machine's.
+    pub(crate) is_agreed: bool,
+}
+
+/// Counts on from the last agreed time that it was told.
+#[derive(Default)]
+pub(crate) struct Clock(Cell<Option<(u64, Instant)>>);
+
+impl Clock {
+    pub(crate) fn set(&self, agreed_ms: u64) {
+        self.0.set(Some((agreed_ms, Instant::now())));
+    }
+
+    pub(crate) fn now(&self) -> Now {
+        match self.0.get() {
+            Some((ms, at)) => Now { ms: ms + at.elapsed().as_millis() as u64, is_agreed: true },
+            None => Now { ms: unix_ms(), is_agreed: false },
+        }
+    }
+}
+
+/// By this machine's clock, in milliseconds since 1970.
 pub fn unix_ms() -> u64 {
     SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64
 }

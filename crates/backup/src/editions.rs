@@ -162,8 +162,12 @@ impl Editions {
     }
 
     async fn advance(&mut self, admin: &Admin, step: Step, highest_version: u64) -> Result<()> {
-        let request =
-            AdvanceEditionsRequest { number: self.number, step: step.into(), highest_version };
+        let request = AdvanceEditionsRequest {
+            number: self.number,
+            step: step.into(),
+            highest_version,
+            despite_others: false,
+        };
         let editions = admin.change(async |mut it| it.advance_editions(request).await).await;
         if editions.as_ref().is_err_and(|it| it.reason() == Reason::Overtaken) {
             self.stage = Stage::Abandoned;

@@ -9,7 +9,7 @@ use std::collections::BTreeSet;
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use edgeward_client::api::keyspace::State;
-use edgeward_client::api::{ErasePartitionRequest, ListKeyspacesRequest, ends_at_ms};
+use edgeward_client::api::{ErasePartitionRequest, Keyspace, ListKeyspacesRequest, ends_at_ms};
 use edgeward_client::{Error, Reason, RequestId};
 use futures_util::{StreamExt, TryStreamExt, stream};
 
@@ -20,6 +20,7 @@ pub struct Erased {
     /// Those of the keyspace.
     pub editions: Vec<String>,
     /// The backups in those locations that are of another cluster's keyspace of that name, and so heed no note.
+    /// For one that may be, it has why its manifest cannot be read.
     pub foreign: Vec<String>,
 }
 
@@ -42,10 +43,14 @@ pub async fn erase(
     let erase = async |name: &Bytes| {
         // A match's name is never used again.
         let mut version = if ends_at_ms(name).is_some() { u64::MAX } else { 0 };
-        for edition in &editions {
+        for it @ Keyspace { edition, .. } in &editions {
             let erased = erase_in(admin, edition, name, id).await;
-            let why = || format!("cannot erase {edition}/{}", name.escape_ascii());
-            version = version.max(erased.with_context(why)?);
+            let erased = erased
+                .with_context(|| format!("cannot erase {edition}/{}", name.escape_ascii()))?;
+            // No backup is of an edition that was never published, and its versions are above the name's next ones.
+            if it.state() != State::Abandoned {
+                version = version.max(erased);
+            }
         }
         for place in &places {
             Erasures::note(place, name, version).await?;
@@ -54,13 +59,15 @@ pub async fn erase(
         anyhow::Ok(())
     };
     stream::iter(names).map(Ok).try_for_each_concurrent(admin.pace.parallel, &erase).await?;
-    let is_known = editions_of(admin, keyspace).await?.iter().all(|it| editions.contains(it));
+    let editions = Vec::from_iter(editions.into_iter().map(|it| it.edition));
+    let is_known =
+        editions_of(admin, keyspace).await?.iter().all(|it| editions.contains(&it.edition));
     ensure!(is_known, "a restore has replaced {keyspace} meanwhile: run this again");
     Ok(Erased { editions, foreign })
 }
 
 /// Fails while a restore is filling one.
-async fn editions_of(admin: &Admin, keyspace: &str) -> Result<Vec<String>> {
+async fn editions_of(admin: &Admin, keyspace: &str) -> Result<Vec<Keyspace>> {
     let request = ListKeyspacesRequest { all_editions: true, newest: true };
     let mut all = admin.call(async |mut it| it.list_keyspaces(request).await).await?.keyspaces;
     all.retain(|it| it.name == keyspace || it.edition.starts_with(&format!("{keyspace}@")));
@@ -73,7 +80,7 @@ async fn editions_of(admin: &Admin, keyspace: &str) -> Result<Vec<String>> {
         all.iter().all(|it| !matches!(it.state(), State::Hidden | State::Sealing)),
         "a restore is replacing {keyspace}: finish that or drop its edition, and run this again"
     );
-    Ok(all.into_iter().map(|it| it.edition).collect())
+    Ok(all)
 }
 
 /// Also fails if the location has nothing of the keyspace, as when it is misspelt.
@@ -85,10 +92,13 @@ async fn foreign_backups(root: &Place, keyspace: &str, cluster_id: &str) -> Resu
         "{root} has no backup of {keyspace}, so nothing was erased. Give what `backup create` had as --to"
     );
     let found = stream::iter(places).map(Backup::find).buffered(16);
-    let foreign = found.filter_map(async |it| {
-        let Backup { place, manifest } = it.ok()??;
-        let is_foreign = manifest.cluster_id.as_deref() != Some(cluster_id);
-        (manifest.keyspace == keyspace && is_foreign).then(|| place.to_string())
+    let foreign = found.filter_map(async |it| match it {
+        Ok(found) => {
+            let Backup { place, manifest } = found?;
+            let is_foreign = manifest.cluster_id.is_some_and(|it| it != cluster_id);
+            (manifest.keyspace == keyspace && is_foreign).then(|| place.to_string())
+        }
+        Err(error) => Some(format!("{error:#}")),
     });
     Ok(foreign.collect().await)
 }

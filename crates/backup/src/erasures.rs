@@ -11,7 +11,7 @@ use anyhow::{Context, Result};
 use bytes::Bytes;
 
 use crate::image::Image;
-use crate::{Backup, Place};
+use crate::{Backup, Manifest, Place};
 
 const SUFFIX: &str = "-erased";
 
@@ -46,15 +46,21 @@ impl Erasures {
         Ok(())
     }
 
-    /// Those beside any of these backups, which are of one keyspace.
+    /// Those beside any of these backups, which are of one keyspace. One that names no cluster heeds those of all.
     pub(crate) async fn beside(backups: &[&Backup]) -> Result<Self> {
-        let place = |Backup { place, manifest }: &&Backup| {
-            let place =
-                Self::place(&place.parent()?, &manifest.keyspace, manifest.cluster_id.as_ref()?);
-            Some((place.to_string(), place))
-        };
+        let mut places = Vec::new();
+        for Backup { place, manifest: Manifest { keyspace, cluster_id, .. } } in backups {
+            match cluster_id {
+                Some(id) => places.extend(place.parent().map(|it| Self::place(&it, keyspace, id))),
+                None => places.extend(place.siblings().await?.into_iter().filter(|it| {
+                    let names =
+                        it.file_name().strip_suffix(SUFFIX).and_then(|it| it.rsplit_once('-'));
+                    names.is_some_and(|(its, _)| its == keyspace)
+                })),
+            }
+        }
         let mut all = Self::default();
-        for place in BTreeMap::from_iter(backups.iter().filter_map(place)).values() {
+        for place in BTreeMap::from_iter(places.iter().map(|it| (it.to_string(), it))).values() {
             all.add_from(place).await?;
         }
         Ok(all)
@@ -75,4 +81,25 @@ impl Erasures {
 
 fn hash(name: &[u8]) -> String {
     blake3::hash(name).to_hex()[..32].into()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn a_backup_that_names_no_cluster_heeds_every_note_of_its_keyspace() -> Result<()> {
+        let folder = tempfile::tempdir()?;
+        let root = Place::open(&folder.path().to_string_lossy())?;
+        Erasures::note(&Erasures::place(&root, "local", "ours"), b"ada", 5).await?;
+        Erasures::note(&Erasures::place(&root, "local-2", "ours"), b"bob", 5).await?;
+        for (id, is_heeded) in [(Some("ours"), true), (None, true), (Some("theirs"), false)] {
+            let (keyspace, cluster_id) = ("local".into(), id.map(String::from));
+            let manifest = Manifest { keyspace, cluster_id, ..Manifest::default() };
+            let erasures =
+                Erasures::beside(&[&Backup { place: root.child("it"), manifest }]).await?;
+            assert_eq!((erasures.took(b"ada", 4), erasures.took(b"bob", 4)), (is_heeded, false));
+        }
+        Ok(())
+    }
 }

@@ -17,14 +17,18 @@ use crate::image::{Image, Moment, OldImage};
 use crate::{Damaged, Place};
 
 /// Format 5 has no edition and no trade sums, and format 4 no moments. Format 3 has no amendments either, and is no consistent cut.
-pub(crate) const FORMAT: u32 = 6;
-/// It is written below level 4, where the cluster may yet go back to a release that reads no later one.
+pub(crate) const FORMAT: u32 = 7;
+/// It is written at level 4, where the cluster may yet go back to a release that reads no later one.
+pub(crate) const FORMAT_WITHOUT_DATES: u32 = 6;
+/// Likewise below level 4.
 pub(crate) const FORMAT_WITHOUT_EDITIONS: u32 = 5;
 const FIRST_FORMAT_WITH_MOMENTS: u32 = 5;
 /// It has no cluster ID, and its images are [`OldImage`]s. It is read, but not written.
 const OLD_FORMAT: u32 = 2;
 const MANIFEST: &str = "manifest.json";
 const LISTED: &str = "directory.jsonl";
+/// What follows the keyspace in a backup's name: a time and a random number.
+const STAMP_BYTES: usize = "20270101T040500Z-9f2c41d7".len();
 /// A segment ends with the partition that takes it past this.
 const SEGMENT_BYTES: usize = 16 << 20;
 
@@ -51,6 +55,15 @@ pub struct Manifest {
     /// or the backup is salvaged.
     pub started_ms: u64,
     pub finished_ms: u64,
+    /// Whether its times are known to be the cluster's agreed ones. Otherwise they may be any machine's.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub agreed_time: bool,
+    /// Whether its edition was still the published one at its end, if that is known.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub serving: Option<bool>,
+    /// The partitions that it lacks because they had ended may have applied requests whose IDs are up to this time.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub ended_ids_until_ms: Option<u64>,
     /// The lost zone, if it holds only what other zones had of the partitions lost there.
     pub salvaged: Option<String>,
     pub partitions: u64,
@@ -152,6 +165,18 @@ impl Manifest {
     /// Whether it lacks no partition, no step of a transfer, and no expiry.
     pub fn is_complete(&self) -> bool {
         self.missing.is_empty() && self.unsettled.is_empty() && self.without_expiry.is_empty()
+    }
+
+    /// Any edition that is restored from it refuses the IDs from before its start anyway.
+    pub(crate) fn note_ended_ids(&mut self, until_ms: u64) {
+        if self.format == FORMAT && until_ms > self.started_ms {
+            self.ended_ids_until_ms = self.ended_ids_until_ms.max(Some(until_ms));
+        }
+    }
+
+    /// A trail's files from before this time have nothing that it lacks.
+    pub(crate) fn trail_from_ms(&self) -> u64 {
+        if self.agreed_time { self.started_ms } else { 0 }
     }
 
     /// What to call its keyspace in requests, so that they reach no other edition.
@@ -448,8 +473,18 @@ fn encode(one: &impl Serialize, moment: &Moment, format: u32, bytes: &mut Vec<u8
 
 /// The name of a backup that begins at `unix_ms`.
 pub(crate) fn name_of(keyspace: &str, unix_ms: u64, random: u32) -> String {
+    format!("{keyspace}-{}-{random:08x}", time_in_name(unix_ms))
+}
+
+pub(crate) fn time_in_name(unix_ms: u64) -> String {
     let time = humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_millis(unix_ms));
-    format!("{keyspace}-{}-{random:08x}", time.to_string().replace(['-', ':'], ""))
+    time.to_string().replace(['-', ':'], "")
+}
+
+/// The time and the random number in a backup's name, if it is of this keyspace and ends so.
+pub(crate) fn stamp_in<'a>(name: &'a str, keyspace: &str, suffix: &str) -> Option<&'a str> {
+    let stamp = name.strip_prefix(keyspace)?.strip_prefix('-')?.strip_suffix(suffix)?;
+    (stamp.len() == STAMP_BYTES).then_some(stamp)
 }
 
 fn is_named_since(name: &str, keyspace: &str, since_ms: u64) -> bool {

@@ -50,8 +50,10 @@ pub(crate) async fn restore_in_place<S: Supply>(
     }
     let mut others = Vec::new();
     if target.partitions.is_empty() && about.is_whole {
-        let (entries, _) = admin.partitions(&found.edition, Bytes::new()).await?;
-        others.extend(entries.into_iter().map(|it| it.partition));
+        let (entries, unread) =
+            admin.partitions_heard(&found.edition, Bytes::new()).await?.into_parts();
+        // A registry that cannot be read stands for its matches.
+        others.extend(entries.into_iter().map(|it| it.partition).chain(unread));
         others.retain(|name| !contents.names.contains(name));
     }
     if target.is_dry_run {

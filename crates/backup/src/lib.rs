@@ -7,6 +7,7 @@
 //! or its disks, by the `evidence` of the nodes and their `damage`, once `salvage` has saved what is left of them. `saved`
 //! says what the backups have of each, and `registry` and `directory` rebuild what listed them, with the `ends` that the old directory knew of.
 //! `follow` appends a feed to a `trail`, whose records `replay` lays over images: for `roll`, to take lost partitions forward, and for a `rewind` to any moment.
+//! `reach` says which times a trail has, and `upkeep` gives it backups and prunes it. A `partial` answer says what it lacks.
 //! `partners` names the trades that this may cut.
 //! `schedule` keeps a series of backups, `lines` exports JSON lines, and `import` loads them. `sites` places what is loaded. `dropping` removes a keyspace.
 //! `erase` removes a partition, and notes that among the `erasures` that restores heed.
@@ -39,8 +40,10 @@ mod listed;
 mod loader;
 mod lost;
 mod own_copy;
+mod partial;
 mod partners;
 mod place;
+mod reach;
 mod registry;
 mod replay;
 mod restore;
@@ -58,6 +61,7 @@ mod take;
 mod target;
 mod trail;
 mod transfers;
+mod upkeep;
 mod vanished;
 mod whole;
 
@@ -73,9 +77,10 @@ pub use follow::{Recorder, TRAIL_GROUP};
 pub use forks::Forks;
 pub use format::{Backup, Crossing, Fragment, Manifest};
 pub use import::{check_import, import};
-pub use lines::{Copied, export};
+pub use lines::{Copied, Names, export};
 pub use loader::Tally;
 pub use lost::{Recovery, Replacement, foresee, replace};
+pub use partial::Partial;
 pub use place::Place;
 pub use restore::restore;
 pub use rewind::{Rewind, Undone};
@@ -88,4 +93,5 @@ pub use survey::{Loss, Survey, survey, survey_again};
 pub use take::take;
 pub use target::{Restored, Target};
 pub use trail::Trail;
+pub use upkeep::Kept;
 pub use vanished::find_vanished;

@@ -66,7 +66,7 @@ impl<'a> Partners<'a> {
 
     /// Returns whether all have answered.
     async fn ask_in(&mut self, admin: &Admin, keyspace: &str, gone: Option<&str>) -> Result<bool> {
-        let (mut entries, _) = admin.partitions(keyspace, Bytes::new()).await?;
+        let (mut entries, _) = admin.partitions_heard(keyspace, Bytes::new()).await?.into_parts();
         entries.retain(|it| {
             it.zones.iter().any(|zone| Some(zone.as_str()) != gone)
                 && !(keyspace == self.keyspace && self.saved.contains_key(&it.partition))

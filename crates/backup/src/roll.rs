@@ -56,7 +56,7 @@ pub async fn roll(
         backup.verify_each(|image| tracks.begin(image, is_wanted(&image.name))).await?;
     }
     let complete = bases.iter().map(|it| &it.manifest).filter(|it| it.missing.is_empty());
-    let started_ms = complete.map(|it| it.started_ms).max().unwrap_or(0);
+    let started_ms = complete.map(|it| it.trail_from_ms()).max().unwrap_or(0);
     let edition = edition_number(survey.keyspace());
     for (trail, _) in trails.values() {
         rolled.trails.push((trail.place.clone(), trail.end_ms().await?));

@@ -15,7 +15,6 @@ use edgeward_client::api::export_partition_request::Part;
 use edgeward_client::api::{ExportPartitionResponse, is_registry};
 use serde_json::json;
 
-use crate::clock::unix_ms;
 use crate::evidence::Errand;
 use crate::format::Writer;
 use crate::image::Image;
@@ -38,7 +37,7 @@ pub async fn salvage(admin: &Admin, survey: &Survey, root: &Place) -> Result<Bac
     if !survey.ruins.numbers().is_empty() {
         writer.add_listed(survey.ruins.listed().encode()?).await?;
     }
-    writer.manifest.finished_ms = unix_ms();
+    writer.manifest.finished_ms = admin.clock.now().ms;
     writer.finish().await
 }
 

@@ -9,15 +9,14 @@
 
 use std::collections::BTreeSet;
 
-use anyhow::{Result, bail, ensure};
-use futures_util::future::try_join_all;
+use anyhow::{Result, ensure};
 
-use crate::clock::unix_ms;
-use crate::take::{describe_cut, take_as};
+use crate::format::stamp_in;
+use crate::take::{delete_all, describe_cut, take_verified};
 use crate::{Admin, Backup, Manifest, Place};
 
-/// What follows the keyspace in a backup's name: a time and a random number.
-const STAMP_BYTES: usize = "-20270101T040500Z-9f2c41d7".len();
+/// How far two nodes' agreed times may differ.
+const SKEW_MS: u64 = 1000;
 
 /// The scheduled backups of one keyspace in one location.
 pub struct Series<'a> {
@@ -31,22 +30,22 @@ pub struct Series<'a> {
 impl<'a> Series<'a> {
     /// Leaves out another cluster's backups, those whose manifests cannot be read, and those that a
     /// wrong clock dated in the future, which would pass for the newest until that time came.
-    pub async fn open(root: &'a Place, cluster_id: &'a str, keyspace: &'a str) -> Result<Self> {
+    pub async fn open(
+        root: &'a Place,
+        (cluster_id, keyspace): (&'a str, &'a str),
+        now_ms: u64,
+    ) -> Result<Self> {
         ensure!(
             !keyspace.contains('@'),
             "a schedule follows a keyspace, and {keyspace} is an edition"
         );
         let suffix = suffix(cluster_id);
-        let is_member = |place: &Place| {
-            let stamp =
-                place.file_name().strip_prefix(keyspace).and_then(|it| it.strip_suffix(&suffix));
-            stamp.is_some_and(|stamp| stamp.len() == STAMP_BYTES)
-        };
+        let is_member = |it: &Place| stamp_in(it.file_name(), keyspace, &suffix).is_some();
         let mut members = Vec::new();
         for place in root.children().await?.into_iter().filter(is_member) {
             match Backup::find(place.clone()).await {
                 Ok(Some(backup)) if backup.manifest.cluster_id.as_deref() != Some(cluster_id) => {}
-                Ok(Some(backup)) if backup.manifest.started_ms > unix_ms() => {}
+                Ok(Some(backup)) if backup.manifest.started_ms > now_ms + SKEW_MS => {}
                 Ok(found) => members.push((place, found)),
                 Err(_) => {}
             }
@@ -80,25 +79,13 @@ impl<'a> Series<'a> {
         partial: bool,
     ) -> Result<Vec<&'s Backup>> {
         let (root, names) = (all[0].root, Vec::from_iter(all.iter().map(|it| it.keyspace)));
-        let mut manifests = describe_cut(admin, &names).await?;
+        let mut manifests = describe_cut(admin, &names, partial).await?;
         for (manifest, series) in manifests.iter_mut().zip(&*all) {
             let is_ours = manifest.cluster_id.as_deref() == Some(series.cluster_id);
             ensure!(is_ours, "the cluster does not confirm its ID");
             manifest.name += &suffix(series.cluster_id);
         }
-        let places: Vec<_> = manifests.iter().map(|it| root.child(&it.name)).collect();
-        let verified = async {
-            let backups = take_as(admin, manifests, root, partial).await?;
-            finish_if_sound(&backups).await.map(|()| backups)
-        };
-        let backups = match verified.await {
-            Ok(backups) => backups,
-            Err(error) => match delete_all(&places).await {
-                Ok(()) => return Err(error),
-                Err(also) => bail!("{error:#}. What it wrote is left behind: {also:#}"),
-            },
-        };
-        for backup in backups {
+        for backup in take_verified(admin, manifests, root, partial).await? {
             let series = all.iter_mut().find(|it| it.keyspace == backup.manifest.keyspace);
             series
                 .expect("it was taken for one")
@@ -143,24 +130,6 @@ impl<'a> Series<'a> {
     }
 }
 
-/// A manifest makes a backup count, so none is written until the whole cut has been read back.
-async fn finish_if_sound(cut: &[Backup]) -> Result<()> {
-    try_join_all(cut.iter().map(Backup::verify)).await?;
-    for backup in cut {
-        backup.write_manifest().await?;
-    }
-    Ok(())
-}
-
-/// One that cannot be deleted does not keep the others.
-async fn delete_all(places: &[Place]) -> Result<()> {
-    let mut deleted = Ok(());
-    for place in places {
-        deleted = deleted.and(Backup::delete(place).await);
-    }
-    deleted
-}
-
 /// Ends the name of each of a cluster's scheduled backups.
 fn suffix(cluster_id: &str) -> String {
     format!("-{cluster_id}-scheduled")
@@ -170,6 +139,7 @@ fn suffix(cluster_id: &str) -> String {
 mod tests {
     use super::*;
     use crate::format::{FORMAT, Writer};
+    use crate::take::finish_if_sound;
 
     const SUFFIX: &str = "-ours-scheduled";
 
@@ -189,7 +159,7 @@ mod tests {
                 std::fs::write(its.join("segment-000000"), "spoiled")?;
             }
             assert_eq!(finish_if_sound(&[backup]).await.is_ok(), is_sound);
-            let series = Series::open(&root, "ours", "local").await?;
+            let series = Series::open(&root, ("ours", "local"), 100).await?;
             assert_eq!(series.newest_complete_ms().is_some(), is_sound);
         }
         Ok(())
@@ -231,7 +201,7 @@ mod tests {
                 .await?;
         }
 
-        let series = Series::open(&root, "ours", "local").await?;
+        let series = Series::open(&root, ("ours", "local"), 100).await?;
         assert_eq!((series.newest_complete_ms(), series.newest_ms()), (Some(5), Some(7)));
         let all = [series];
         assert!(Series::prune(&all, 4).await?.is_empty());
@@ -261,7 +231,7 @@ mod tests {
                     ..Manifest::default()
                 };
                 Writer::new(&root, manifest).finish().await?;
-                all.push(Series::open(&root, "ours", keyspace).await?);
+                all.push(Series::open(&root, ("ours", keyspace), 100).await?);
             }
             let deleted = Series::prune(&all, 1).await?;
             anyhow::Ok(Vec::from_iter(deleted.iter().map(|it| it.file_name().to_owned())))

@@ -24,7 +24,6 @@ use tokio::time::timeout;
 use crate::Admin;
 use crate::admin::ATTEMPT;
 use crate::amendment::{Amendment, Base};
-use crate::clock::unix_ms;
 use crate::image::{Expiry, Held, Image, Trades};
 
 /// How often a large partition is begun, if its watch falls too far behind.
@@ -70,7 +69,7 @@ impl<'a> Source<'a> {
 
     /// The whole partition. One that has several pages waits for a permit of `large`.
     pub(crate) async fn read<'l>(&self, large: &'l Semaphore) -> Result<Read<'l, Image>, Error> {
-        let read_at_ms = unix_ms();
+        let read_at_ms = self.admin.clock.now().ms;
         let first = self.first_page().await?;
         let (permit, image) = match first.next {
             None => (None, Image::of(self.name.clone(), 0, first)),

@@ -1,8 +1,11 @@
 //! A keyspace's **trail**: the records of its feed, in a folder beside its backups. These files are stored.
 //!
 //! Each file is one write of a recorder, in a folder for its hour. Records may repeat. Nothing lists the files, since
-//! each record says by its version whether any before it is missing.
+//! each record says by its version whether any before it is missing. `reach` says which times it has.
+//!
+//! **The rule: a file is passed over for its date only if that is the cluster's.** The name of such an hour ends in `Z`.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::pin::pin;
@@ -16,7 +19,9 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use prost::Message;
 use serde::{Deserialize, Serialize};
 
-use crate::clock::unix_ms;
+use crate::clock::Now;
+use crate::image::edition_number;
+use crate::reach::{Note, Reach};
 use crate::replay::copy;
 use crate::{Backup, Erasures, Manifest, Place};
 
@@ -24,8 +29,10 @@ const SUFFIX: &str = "-followed";
 const LABEL: &str = "recorder.json";
 /// A file has this, the BLAKE3 hash of the rest, and a [`FeedResponse`].
 const MAGIC: &[u8] = b"edgeward trail 1\n";
-/// How far a recorder's clock may be behind that of whoever takes a backup.
+/// How far the agreed time may have gone back since a backup.
 const SKEW_MS: u64 = 600_000;
+/// What is kept besides, where a date is some machine's.
+const UNSURE_MS: u64 = 24 * HOUR_MS;
 const HOUR_MS: u64 = 3_600_000;
 const READS_AT_ONCE: usize = 16;
 
@@ -38,7 +45,7 @@ pub struct Trail {
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Label {
     pub(crate) group: String,
-    /// It is owed every change from this time on. Absent until the group is known to exist.
+    /// Only `bf22d2d2` wrote this: the start of its one span, by the recorder's clock.
     pub(crate) since_ms: Option<u64>,
 }
 
@@ -52,16 +59,22 @@ impl Trail {
         place.file_name().ends_with(SUFFIX).then(|| Self { place: place.clone() })
     }
 
+    /// Those in a location, of any cluster. It fails if there are none.
+    pub(crate) async fn every_in(root: &Place) -> Result<Vec<Self>> {
+        let all = Vec::from_iter(root.children().await?.iter().filter_map(Self::at));
+        ensure!(
+            !all.is_empty(),
+            "{root} has no continuous backup. Give what `edgeward backup follow` has as --to"
+        );
+        Ok(all)
+    }
+
     /// Those in a location. If they are of several clusters, it takes the ones of that which `identify` gives.
     pub async fn all_in(
         root: &Place,
         identify: impl AsyncFnOnce(&str) -> Result<String>,
     ) -> Result<Vec<Self>> {
-        let mut all = Vec::from_iter(root.children().await?.iter().filter_map(Self::at));
-        ensure!(
-            !all.is_empty(),
-            "{root} has no continuous backup. Give what `edgeward backup follow` has as --to"
-        );
+        let mut all = Self::every_in(root).await?;
         if all.iter().any(|it| it.cluster_id() != all[0].cluster_id()) {
             let id = identify(all[0].keyspace()).await?;
             all.retain(|it| it.cluster_id() == id);
@@ -94,32 +107,56 @@ impl Trail {
         trails: &[&Self],
         suits: impl Fn(&Manifest) -> bool,
     ) -> Result<Option<Vec<Backup>>> {
-        let (Some(first), mut starts_ms) = (trails.first(), Vec::new()) else { return Ok(None) };
+        let (Some(first), mut reaches) = (trails.first(), Vec::new()) else { return Ok(None) };
         for trail in trails {
-            starts_ms.push(trail.label().await?.and_then(|it| it.since_ms).unwrap_or(u64::MAX));
+            reaches.push(trail.reach().await?);
         }
         let is_base = |at: usize, it: &Manifest| {
             let (keyspace, cluster_id) = trails[at].names();
             (it.keyspace == keyspace && it.cluster_id.as_deref() == Some(cluster_id))
-                && (it.salvaged.is_none() && it.missing.is_empty())
-                && (it.started_ms >= starts_ms[at] && suits(it))
+                && (it.salvaged.is_none() && it.is_complete() && it.serving != Some(false))
+                && (reaches[at].span_of(it).is_some() && suits(it))
         };
-        // Their names have their times.
-        for place in first.place.siblings().await?.into_iter().rev() {
-            if place.file_name().starts_with(first.keyspace())
-                && let Ok(Some(backup)) = Backup::find(place).await
-                && is_base(0, &backup.manifest)
-            {
-                let mut cut =
-                    if trails.len() > 1 { backup.rest_of_cut().await.0 } else { Vec::new() };
-                cut.push(backup);
-                let take = |at| cut.extract_if(.., |it| is_base(at, &it.manifest)).next();
-                if let Some(bases) = (0..trails.len()).map(take).collect() {
-                    return Ok(Some(bases));
-                }
-            }
-        }
-        Ok(None)
+        let mut places = first.place.siblings().await?;
+        places.retain(|it| trails.iter().any(|trail| it.file_name().starts_with(trail.keyspace())));
+        // Without one that cannot be read, an earlier one is as right.
+        let found = stream::iter(places).map(Backup::find).buffered(READS_AT_ONCE);
+        let mut all: Vec<_> = found.filter_map(async |it| it.ok()?).collect().await;
+        let order = |it: &Manifest| (edition_number(it.address()), it.started_ms);
+        all.sort_by_key(|it| Reverse(order(&it.manifest)));
+        let cut_of = |Backup { manifest: own, .. }: &Backup| {
+            let of_cut = |it: &Manifest| it.name == own.name || own.cut_with.contains(&it.name);
+            let find = |at| all.iter().find(|it| of_cut(&it.manifest) && is_base(at, &it.manifest));
+            (0..trails.len()).map(|at| find(at).cloned()).collect()
+        };
+        Ok(all.iter().filter(|it| is_base(0, &it.manifest)).find_map(cut_of))
+    }
+
+    pub(crate) async fn reach(&self) -> Result<Reach> {
+        let (label, notes) = self.notes().await?;
+        Ok(Reach::of(&notes, label.as_ref().map(|it| &*it.group)))
+    }
+
+    /// The label is read after the notes.
+    pub(crate) async fn notes(&self) -> Result<(Option<Label>, Vec<Note>)> {
+        let files = self.place.files().await?;
+        let (mut notes, label) =
+            (Vec::from_iter(files.iter().filter_map(|it| Note::parse(it))), self.label().await?);
+        let is_listed = files.iter().any(|it| it == LABEL);
+        ensure!(
+            label.is_some() || !is_listed,
+            "{}/{LABEL} is listed, but cannot be read",
+            self.place
+        );
+        notes.extend(
+            label.as_ref().and_then(|it| Some(Note::Joined(0, it.group.clone(), it.since_ms?))),
+        );
+        Ok((label, notes))
+    }
+
+    /// It is durable on return.
+    pub(crate) async fn note(&self, note: &Note) -> Result<()> {
+        self.place.write(&note.to_string(), Bytes::new()).await
     }
 
     pub(crate) async fn label(&self) -> Result<Option<Label>> {
@@ -131,12 +168,14 @@ impl Trail {
         self.place.write(LABEL, serde_json::to_vec(label)?.into()).await
     }
 
-    /// They are durable on return.
-    pub(crate) async fn append(&self, records: Vec<FeedRecord>) -> Result<()> {
+    /// They are durable on return. Returns the file's name within the trail.
+    pub(crate) async fn append(&self, records: Vec<FeedRecord>, now: Now) -> Result<String> {
+        let time_ms = records.iter().map(|it| it.time_ms).fold(now.ms, u64::max);
         let body = FeedResponse { records, ..FeedResponse::default() }.encode_to_vec();
-        let (now_ms, bytes) = (unix_ms(), [MAGIC, blake3::hash(&body).as_bytes(), &body].concat());
-        let file = format!("{now_ms:015}-{:08x}", rand::random::<u32>());
-        self.place.child(&hour_of(now_ms)).write(&file, bytes.into()).await
+        let bytes = [MAGIC, blake3::hash(&body).as_bytes(), &body].concat();
+        let hour = hour_of(time_ms) + if now.is_agreed { "Z" } else { "" };
+        let file = format!("{time_ms:015}-{:08x}", rand::random::<u32>());
+        self.place.child(&hour).write(&file, bytes.into()).await.map(|()| format!("{hour}/{file}"))
     }
 
     /// When its last file was written.
@@ -160,16 +199,21 @@ impl Trail {
         let (times_ms, mut files) =
             (times_ms.start.saturating_sub(SKEW_MS)..times_ms.end, Vec::new());
         for hour in self.place.children().await? {
-            if *hour.file_name() >= *hour_of(times_ms.start) {
+            let first_ms = if is_agreed(&hour) { times_ms.start } else { 0 };
+            if *hour.file_name() >= *hour_of(first_ms) {
                 let timed =
                     hour.files().await?.into_iter().filter_map(|it| Some((time_of(&it)?, it)));
-                let wanted = timed.filter(|(time_ms, _)| times_ms.contains(time_ms));
+                let wanted =
+                    timed.filter(|(time_ms, _)| (first_ms..times_ms.end).contains(time_ms));
                 files.extend(wanted.map(|(time_ms, file)| (time_ms, hour.clone(), file)));
             }
         }
+        files.sort_by_key(|(time_ms, ..)| *time_ms);
         let read = async |(time_ms, hour, file): (u64, Place, String)| {
-            let records = hour.read(&file).await?.as_ref().map(decode).transpose();
-            records.map(|it| (time_ms, it.unwrap_or_default())).with_context(|| {
+            let bytes = hour.read(&file).await?;
+            let bytes =
+                bytes.with_context(|| format!("{hour}/{file} has gone since it was listed"))?;
+            decode(&bytes).map(|it| (time_ms, it)).with_context(|| {
                 format!("{hour}/{file} is damaged. Move it away, to go on without its changes")
             })
         };
@@ -217,16 +261,33 @@ impl Trail {
         self.visit(0..u64::MAX, |_, _| {}, |_, _| count += 1).await.map(|()| count)
     }
 
-    /// Deletes the hours that a backup from `started_ms` has no use for, and returns them.
-    pub(crate) async fn prune(&self, started_ms: u64) -> Result<Vec<Place>> {
-        let (first, mut hours) =
-            (hour_of(started_ms.saturating_sub(SKEW_MS)), self.place.children().await?);
-        hours.retain(|it| it.file_name().len() == first.len() && *it.file_name() < *first);
+    /// Deletes the hours that this backup has no use for, and returns them.
+    pub(crate) async fn prune(&self, base: &Manifest) -> Result<Vec<Place>> {
+        let is_spent = |hour: &Place| {
+            let margin_ms = if base.agreed_time && is_agreed(hour) { SKEW_MS } else { UNSURE_MS };
+            let first = hour_of(base.started_ms.saturating_sub(margin_ms));
+            let name = hour.file_name().trim_end_matches('Z');
+            name.len() == first.len() && *name < *first
+        };
+        let mut hours = self.place.children().await?;
+        hours.retain(is_spent);
+        if !hours.is_empty() {
+            self.note(&Note::Pruned(base.started_ms)).await?;
+        }
         for hour in &hours {
             hour.clear("").await?;
         }
+        for note in self.notes().await?.1.into_iter().filter(|_| !hours.is_empty()) {
+            if matches!(note, Note::Gap(ms) | Note::Pruned(ms) if ms < base.started_ms) {
+                self.place.delete(&note.to_string()).await?;
+            }
+        }
         Ok(hours)
     }
+}
+
+fn is_agreed(hour: &Place) -> bool {
+    hour.file_name().ends_with('Z')
 }
 
 /// Such as `20270101T04`.
@@ -250,29 +311,66 @@ fn decode(bytes: &Bytes) -> Result<Vec<FeedRecord>> {
 mod tests {
     use super::*;
 
-    #[tokio::test]
-    async fn it_keeps_what_a_backup_may_lack_and_notices_damage() -> Result<()> {
-        let folder = tempfile::tempdir()?;
+    const NOW_MS: u64 = 500_000 * HOUR_MS;
+
+    fn base(started_ms: u64) -> Manifest {
+        Manifest { started_ms, agreed_time: true, ..Manifest::default() }
+    }
+
+    async fn with_two_records(folder: &tempfile::TempDir, now: Now) -> Result<Trail> {
         let trail = Trail::new(&Place::open(&folder.path().to_string_lossy())?, "local", "ours");
         trail.set_label(&Label { group: "it".into(), since_ms: None }).await?;
         assert_eq!((trail.names(), trail.end_ms().await?), (("local", "ours"), None));
-        trail.append(vec![FeedRecord::default(); 2]).await?;
-        let end_ms = trail.end_ms().await?.expect("it has a file");
-        for (started_ms, records) in [(end_ms + SKEW_MS, 2), (end_ms + SKEW_MS + 1, 0)] {
-            let mut count = 0;
-            trail.visit(started_ms..u64::MAX, |_, _| {}, |_, _| count += 1).await?;
-            assert_eq!(count, records);
-        }
-        assert!(trail.prune(end_ms + SKEW_MS).await?.is_empty());
+        trail.append(vec![FeedRecord::default(); 2], now).await.map(|_| trail)
+    }
+
+    async fn count_from(trail: &Trail, started_ms: u64) -> Result<u32> {
+        let mut count = 0;
+        trail.visit(started_ms..u64::MAX, |_, _| {}, |_, _| count += 1).await.map(|()| count)
+    }
+
+    #[tokio::test]
+    async fn it_keeps_what_a_backup_may_lack_and_notices_damage() -> Result<()> {
+        let folder = tempfile::tempdir()?;
+        let trail = with_two_records(&folder, Now { ms: NOW_MS, is_agreed: true }).await?;
+        assert_eq!(trail.end_ms().await?, Some(NOW_MS));
+        assert_eq!(count_from(&trail, NOW_MS + SKEW_MS).await?, 2);
+        assert_eq!(count_from(&trail, NOW_MS + SKEW_MS + 1).await?, 0);
+        assert!(trail.prune(&base(NOW_MS + SKEW_MS)).await?.is_empty());
         assert_eq!(trail.verify().await?, 2);
 
-        let hour = trail.place.child(&hour_of(end_ms));
+        let hour = trail.place.children().await?.remove(0);
         let file = hour.files().await?.remove(0);
         let bytes = hour.read(&file).await?.expect("it was listed");
         hour.write(&file, bytes.slice(..bytes.len() - 2)).await?;
         assert!(trail.verify().await.is_err());
-        assert_eq!(trail.prune(end_ms + SKEW_MS + HOUR_MS).await?.len(), 1);
-        assert_eq!(trail.verify().await?, 0);
+        std::fs::write(format!("{hour}/{file}#1"), "what a killed recorder was writing")?;
+        let later = base(NOW_MS + SKEW_MS + HOUR_MS);
+        assert_eq!(trail.prune(&later).await?.len(), 1);
+        assert!(trail.place.children().await?.is_empty());
+        assert_eq!((trail.verify().await?, trail.reach().await?.pruned_ms), (0, later.started_ms));
+        Ok(())
+    }
+
+    #[tokio::test]
+    async fn a_file_that_a_recorders_own_clock_has_dated_is_never_passed_over() -> Result<()> {
+        let folder = tempfile::tempdir()?;
+        let slow = Now { ms: NOW_MS - 3 * HOUR_MS, is_agreed: false };
+        let trail = with_two_records(&folder, slow).await?;
+        assert!(trail.prune(&base(NOW_MS)).await?.is_empty());
+        assert_eq!(count_from(&trail, NOW_MS).await?, 2);
+        Ok(())
+    }
+
+    #[tokio::test]
+    async fn a_file_that_goes_while_it_is_read_is_not_taken_for_empty() -> Result<()> {
+        let (folder, now) = (tempfile::tempdir()?, Now { ms: NOW_MS, is_agreed: true });
+        let trail = with_two_records(&folder, now).await?;
+        for ms in 1..=2 * READS_AT_ONCE as u64 {
+            trail.append(Vec::new(), Now { ms: NOW_MS + ms, ..now }).await?;
+        }
+        let remove = |_, _| drop(std::fs::remove_dir_all(folder.path()));
+        assert!(trail.visit(0..u64::MAX, |_, _| {}, remove).await.is_err());
         Ok(())
     }
 }

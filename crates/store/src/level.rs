@@ -44,6 +44,16 @@ impl Level {
         self >= Self::FIFTH
     }
 
+    /// Whether backups are of format 7, which `bf22d2d2` cannot read.
+    pub fn dates_backups(self) -> bool {
+        self >= Self::FIFTH
+    }
+
+    /// Whether the catalog says which recorders lack a backup.
+    pub fn marks_recorders(self) -> bool {
+        self >= Self::FIFTH
+    }
+
     /// The reverse of [`Level::new`].
     pub fn number(self) -> u32 {
         u32::from(self.above_first) + 1

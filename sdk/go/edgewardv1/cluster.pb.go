@@ -422,7 +422,7 @@ func (x Editions_Stage) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Editions_Stage.Descriptor instead.
 func (Editions_Stage) EnumDescriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{56, 0}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{58, 0}
 }
 
 // In their order.
@@ -482,7 +482,7 @@ func (x AdvanceEditionsRequest_Step) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use AdvanceEditionsRequest_Step.Descriptor instead.
 func (AdvanceEditionsRequest_Step) EnumDescriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{57, 0}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{59, 0}
 }
 
 // What the restore may take the place of. Each includes those before it.
@@ -535,7 +535,7 @@ func (x RestorePartitionRequest_Replaces) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use RestorePartitionRequest_Replaces.Descriptor instead.
 func (RestorePartitionRequest_Replaces) EnumDescriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{62, 0}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{64, 0}
 }
 
 // What else keeps the restore out. The partition checks that in its own log, with the first part.
@@ -592,7 +592,7 @@ func (x RestorePartitionRequest_Guard) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use RestorePartitionRequest_Guard.Descriptor instead.
 func (RestorePartitionRequest_Guard) EnumDescriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{62, 1}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{64, 1}
 }
 
 // One of these.
@@ -657,7 +657,7 @@ func (x RestorePartitionResponse_Outcome) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use RestorePartitionResponse_Outcome.Descriptor instead.
 func (RestorePartitionResponse_Outcome) EnumDescriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{64, 0}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{66, 0}
 }
 
 // What a replica knows of the state that it has stored.
@@ -710,7 +710,7 @@ func (x InspectPartitionsResponse_Health) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use InspectPartitionsResponse_Health.Descriptor instead.
 func (InspectPartitionsResponse_Health) EnumDescriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{68, 0}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{70, 0}
 }
 
 // Asks for the topology.
@@ -966,7 +966,9 @@ type Keyspace struct {
 	// If it is replaced: the number of the restore that did that. Editions with the same one last served together.
 	ReplacedBy uint64 `protobuf:"varint,9,opt,name=replaced_by,json=replacedBy,proto3" json:"replaced_by,omitempty"`
 	// Absent unless it has a group of consumers.
-	Feed          *Keyspace_Feed `protobuf:"bytes,10,opt,name=feed,proto3" json:"feed,omitempty"`
+	Feed *Keyspace_Feed `protobuf:"bytes,10,opt,name=feed,proto3" json:"feed,omitempty"`
+	// Whether a drop has begun to delete its partitions.
+	Dropping      bool `protobuf:"varint,12,opt,name=dropping,proto3" json:"dropping,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1076,6 +1078,13 @@ func (x *Keyspace) GetFeed() *Keyspace_Feed {
 		return x.Feed
 	}
 	return nil
+}
+
+func (x *Keyspace) GetDropping() bool {
+	if x != nil {
+		return x.Dropping
+	}
+	return false
 }
 
 // Changes a keyspace's feed. What is left out stays as it is.
@@ -4496,6 +4505,104 @@ func (*KeepChangesResponse) Descriptor() ([]byte, []int) {
 	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{50}
 }
 
+// Names a recorder by its group. A group that the feed does not have is ignored.
+type MarkRecorderRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Keyspace      string                 `protobuf:"bytes,1,opt,name=keyspace,proto3" json:"keyspace,omitempty"`
+	Group         string                 `protobuf:"bytes,2,opt,name=group,proto3" json:"group,omitempty"`
+	LacksBackup   bool                   `protobuf:"varint,3,opt,name=lacks_backup,json=lacksBackup,proto3" json:"lacks_backup,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MarkRecorderRequest) Reset() {
+	*x = MarkRecorderRequest{}
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[51]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MarkRecorderRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MarkRecorderRequest) ProtoMessage() {}
+
+func (x *MarkRecorderRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[51]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MarkRecorderRequest.ProtoReflect.Descriptor instead.
+func (*MarkRecorderRequest) Descriptor() ([]byte, []int) {
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{51}
+}
+
+func (x *MarkRecorderRequest) GetKeyspace() string {
+	if x != nil {
+		return x.Keyspace
+	}
+	return ""
+}
+
+func (x *MarkRecorderRequest) GetGroup() string {
+	if x != nil {
+		return x.Group
+	}
+	return ""
+}
+
+func (x *MarkRecorderRequest) GetLacksBackup() bool {
+	if x != nil {
+		return x.LacksBackup
+	}
+	return false
+}
+
+// Other nodes hear of it shortly afterwards.
+type MarkRecorderResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MarkRecorderResponse) Reset() {
+	*x = MarkRecorderResponse{}
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[52]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MarkRecorderResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MarkRecorderResponse) ProtoMessage() {}
+
+func (x *MarkRecorderResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[52]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MarkRecorderResponse.ProtoReflect.Descriptor instead.
+func (*MarkRecorderResponse) Descriptor() ([]byte, []int) {
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{52}
+}
+
 // A directory tombstone or an epitaph.
 type End struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -4513,7 +4620,7 @@ type End struct {
 
 func (x *End) Reset() {
 	*x = End{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[51]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4525,7 +4632,7 @@ func (x *End) String() string {
 func (*End) ProtoMessage() {}
 
 func (x *End) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[51]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4538,7 +4645,7 @@ func (x *End) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use End.ProtoReflect.Descriptor instead.
 func (*End) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{51}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *End) GetKeyspace() string {
@@ -4589,7 +4696,7 @@ type Gap struct {
 
 func (x *Gap) Reset() {
 	*x = Gap{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[52]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4601,7 +4708,7 @@ func (x *Gap) String() string {
 func (*Gap) ProtoMessage() {}
 
 func (x *Gap) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[52]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4614,7 +4721,7 @@ func (x *Gap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Gap.ProtoReflect.Descriptor instead.
 func (*Gap) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{52}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *Gap) GetStart() []byte {
@@ -4645,7 +4752,7 @@ type TrackRestoreRequest struct {
 
 func (x *TrackRestoreRequest) Reset() {
 	*x = TrackRestoreRequest{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[53]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4657,7 +4764,7 @@ func (x *TrackRestoreRequest) String() string {
 func (*TrackRestoreRequest) ProtoMessage() {}
 
 func (x *TrackRestoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[53]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4670,7 +4777,7 @@ func (x *TrackRestoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrackRestoreRequest.ProtoReflect.Descriptor instead.
 func (*TrackRestoreRequest) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{53}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *TrackRestoreRequest) GetKeyspace() string {
@@ -4703,7 +4810,7 @@ type TrackRestoreResponse struct {
 
 func (x *TrackRestoreResponse) Reset() {
 	*x = TrackRestoreResponse{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[54]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4715,7 +4822,7 @@ func (x *TrackRestoreResponse) String() string {
 func (*TrackRestoreResponse) ProtoMessage() {}
 
 func (x *TrackRestoreResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[54]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4728,7 +4835,7 @@ func (x *TrackRestoreResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrackRestoreResponse.ProtoReflect.Descriptor instead.
 func (*TrackRestoreResponse) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{54}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{56}
 }
 
 // Begins a whole restore. It abandons any other that is under way in one of these keyspaces.
@@ -4738,7 +4845,8 @@ type BeginEditionsRequest struct {
 	Mark uint64 `protobuf:"fixed64,1,opt,name=mark,proto3" json:"mark,omitempty"`
 	// Each with its `source`. Their settings count only for those that do not exist.
 	Keyspaces []*Keyspace `protobuf:"bytes,2,rep,name=keyspaces,proto3" json:"keyspaces,omitempty"`
-	// Begins nothing. The answer's number is zero if there are no such editions.
+	// Begins nothing. The answer's number is zero if there are no such editions. Its stage then says whether
+	// some were once published.
 	OnlyFind bool `protobuf:"varint,3,opt,name=only_find,json=onlyFind,proto3" json:"only_find,omitempty"`
 	// Editions that do not begin above this version are abandoned for new ones. Below 2^53.
 	AboveVersion  uint64 `protobuf:"varint,4,opt,name=above_version,json=aboveVersion,proto3" json:"above_version,omitempty"`
@@ -4748,7 +4856,7 @@ type BeginEditionsRequest struct {
 
 func (x *BeginEditionsRequest) Reset() {
 	*x = BeginEditionsRequest{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[55]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4760,7 +4868,7 @@ func (x *BeginEditionsRequest) String() string {
 func (*BeginEditionsRequest) ProtoMessage() {}
 
 func (x *BeginEditionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[55]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4773,7 +4881,7 @@ func (x *BeginEditionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginEditionsRequest.ProtoReflect.Descriptor instead.
 func (*BeginEditionsRequest) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{55}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *BeginEditionsRequest) GetMark() uint64 {
@@ -4820,7 +4928,7 @@ type Editions struct {
 
 func (x *Editions) Reset() {
 	*x = Editions{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[56]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4832,7 +4940,7 @@ func (x *Editions) String() string {
 func (*Editions) ProtoMessage() {}
 
 func (x *Editions) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[56]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4845,7 +4953,7 @@ func (x *Editions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Editions.ProtoReflect.Descriptor instead.
 func (*Editions) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{56}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *Editions) GetNumber() uint64 {
@@ -4883,13 +4991,16 @@ type AdvanceEditionsRequest struct {
 	Step   AdvanceEditionsRequest_Step `protobuf:"varint,2,opt,name=step,proto3,enum=edgeward.v1.AdvanceEditionsRequest_Step" json:"step,omitempty"`
 	// To publish: the highest version that any listing or seal has given. It must be below `first_version`.
 	HighestVersion uint64 `protobuf:"varint,3,opt,name=highest_version,json=highestVersion,proto3" json:"highest_version,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// To seal: whether it may be published although other keyspaces have had partitions. From level 5 on, the nodes
+	// go by this when they finish a restore that has stopped.
+	DespiteOthers bool `protobuf:"varint,4,opt,name=despite_others,json=despiteOthers,proto3" json:"despite_others,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AdvanceEditionsRequest) Reset() {
 	*x = AdvanceEditionsRequest{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[57]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4901,7 +5012,7 @@ func (x *AdvanceEditionsRequest) String() string {
 func (*AdvanceEditionsRequest) ProtoMessage() {}
 
 func (x *AdvanceEditionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[57]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4914,7 +5025,7 @@ func (x *AdvanceEditionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdvanceEditionsRequest.ProtoReflect.Descriptor instead.
 func (*AdvanceEditionsRequest) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{57}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *AdvanceEditionsRequest) GetNumber() uint64 {
@@ -4938,6 +5049,13 @@ func (x *AdvanceEditionsRequest) GetHighestVersion() uint64 {
 	return 0
 }
 
+func (x *AdvanceEditionsRequest) GetDespiteOthers() bool {
+	if x != nil {
+		return x.DespiteOthers
+	}
+	return false
+}
+
 // Names up to 1,000 partitions. A registry must be sealed before it is listed.
 type SealPartitionsRequest struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -4951,7 +5069,7 @@ type SealPartitionsRequest struct {
 
 func (x *SealPartitionsRequest) Reset() {
 	*x = SealPartitionsRequest{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[58]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4963,7 +5081,7 @@ func (x *SealPartitionsRequest) String() string {
 func (*SealPartitionsRequest) ProtoMessage() {}
 
 func (x *SealPartitionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[58]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4976,7 +5094,7 @@ func (x *SealPartitionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealPartitionsRequest.ProtoReflect.Descriptor instead.
 func (*SealPartitionsRequest) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{58}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *SealPartitionsRequest) GetKeyspace() string {
@@ -5010,7 +5128,7 @@ type SealPartitionsResponse struct {
 
 func (x *SealPartitionsResponse) Reset() {
 	*x = SealPartitionsResponse{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[59]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5022,7 +5140,7 @@ func (x *SealPartitionsResponse) String() string {
 func (*SealPartitionsResponse) ProtoMessage() {}
 
 func (x *SealPartitionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[59]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5035,7 +5153,7 @@ func (x *SealPartitionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealPartitionsResponse.ProtoReflect.Descriptor instead.
 func (*SealPartitionsResponse) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{59}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *SealPartitionsResponse) GetHighestVersion() uint64 {
@@ -5059,7 +5177,7 @@ type ErasePartitionRequest struct {
 
 func (x *ErasePartitionRequest) Reset() {
 	*x = ErasePartitionRequest{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[60]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5071,7 +5189,7 @@ func (x *ErasePartitionRequest) String() string {
 func (*ErasePartitionRequest) ProtoMessage() {}
 
 func (x *ErasePartitionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[60]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5084,7 +5202,7 @@ func (x *ErasePartitionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ErasePartitionRequest.ProtoReflect.Descriptor instead.
 func (*ErasePartitionRequest) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{60}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *ErasePartitionRequest) GetKeyspace() string {
@@ -5120,7 +5238,7 @@ type ErasePartitionResponse struct {
 
 func (x *ErasePartitionResponse) Reset() {
 	*x = ErasePartitionResponse{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[61]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5132,7 +5250,7 @@ func (x *ErasePartitionResponse) String() string {
 func (*ErasePartitionResponse) ProtoMessage() {}
 
 func (x *ErasePartitionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[61]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5145,7 +5263,7 @@ func (x *ErasePartitionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ErasePartitionResponse.ProtoReflect.Descriptor instead.
 func (*ErasePartitionResponse) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{61}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *ErasePartitionResponse) GetVersion() uint64 {
@@ -5185,7 +5303,7 @@ type RestorePartitionRequest struct {
 
 func (x *RestorePartitionRequest) Reset() {
 	*x = RestorePartitionRequest{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[62]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5197,7 +5315,7 @@ func (x *RestorePartitionRequest) String() string {
 func (*RestorePartitionRequest) ProtoMessage() {}
 
 func (x *RestorePartitionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[62]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5210,7 +5328,7 @@ func (x *RestorePartitionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestorePartitionRequest.ProtoReflect.Descriptor instead.
 func (*RestorePartitionRequest) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{62}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *RestorePartitionRequest) GetKeyspace() string {
@@ -5325,7 +5443,7 @@ type RebuiltEntry struct {
 
 func (x *RebuiltEntry) Reset() {
 	*x = RebuiltEntry{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[63]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5337,7 +5455,7 @@ func (x *RebuiltEntry) String() string {
 func (*RebuiltEntry) ProtoMessage() {}
 
 func (x *RebuiltEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[63]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5350,7 +5468,7 @@ func (x *RebuiltEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RebuiltEntry.ProtoReflect.Descriptor instead.
 func (*RebuiltEntry) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{63}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *RebuiltEntry) GetPartition() []byte {
@@ -5414,7 +5532,7 @@ type RestorePartitionResponse struct {
 
 func (x *RestorePartitionResponse) Reset() {
 	*x = RestorePartitionResponse{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[64]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5426,7 +5544,7 @@ func (x *RestorePartitionResponse) String() string {
 func (*RestorePartitionResponse) ProtoMessage() {}
 
 func (x *RestorePartitionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[64]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5439,7 +5557,7 @@ func (x *RestorePartitionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestorePartitionResponse.ProtoReflect.Descriptor instead.
 func (*RestorePartitionResponse) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{64}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *RestorePartitionResponse) GetOutcome() RestorePartitionResponse_Outcome {
@@ -5472,7 +5590,7 @@ type ListRecordsRequest struct {
 
 func (x *ListRecordsRequest) Reset() {
 	*x = ListRecordsRequest{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[65]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5484,7 +5602,7 @@ func (x *ListRecordsRequest) String() string {
 func (*ListRecordsRequest) ProtoMessage() {}
 
 func (x *ListRecordsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[65]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5497,7 +5615,7 @@ func (x *ListRecordsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRecordsRequest.ProtoReflect.Descriptor instead.
 func (*ListRecordsRequest) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{65}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *ListRecordsRequest) GetKeyspace() string {
@@ -5543,7 +5661,7 @@ type ListRecordsResponse struct {
 
 func (x *ListRecordsResponse) Reset() {
 	*x = ListRecordsResponse{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[66]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5555,7 +5673,7 @@ func (x *ListRecordsResponse) String() string {
 func (*ListRecordsResponse) ProtoMessage() {}
 
 func (x *ListRecordsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[66]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5568,7 +5686,7 @@ func (x *ListRecordsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRecordsResponse.ProtoReflect.Descriptor instead.
 func (*ListRecordsResponse) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{66}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *ListRecordsResponse) GetPartitions() [][]byte {
@@ -5619,7 +5737,7 @@ type InspectPartitionsRequest struct {
 
 func (x *InspectPartitionsRequest) Reset() {
 	*x = InspectPartitionsRequest{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[67]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5631,7 +5749,7 @@ func (x *InspectPartitionsRequest) String() string {
 func (*InspectPartitionsRequest) ProtoMessage() {}
 
 func (x *InspectPartitionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[67]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5644,7 +5762,7 @@ func (x *InspectPartitionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectPartitionsRequest.ProtoReflect.Descriptor instead.
 func (*InspectPartitionsRequest) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{67}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *InspectPartitionsRequest) GetKeyspace() string {
@@ -5723,7 +5841,7 @@ type InspectPartitionsResponse struct {
 
 func (x *InspectPartitionsResponse) Reset() {
 	*x = InspectPartitionsResponse{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[68]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5735,7 +5853,7 @@ func (x *InspectPartitionsResponse) String() string {
 func (*InspectPartitionsResponse) ProtoMessage() {}
 
 func (x *InspectPartitionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[68]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5748,7 +5866,7 @@ func (x *InspectPartitionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectPartitionsResponse.ProtoReflect.Descriptor instead.
 func (*InspectPartitionsResponse) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{68}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *InspectPartitionsResponse) GetRecords() []*InspectPartitionsResponse_Record {
@@ -5801,7 +5919,7 @@ type FenceZoneRequest struct {
 
 func (x *FenceZoneRequest) Reset() {
 	*x = FenceZoneRequest{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[69]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5813,7 +5931,7 @@ func (x *FenceZoneRequest) String() string {
 func (*FenceZoneRequest) ProtoMessage() {}
 
 func (x *FenceZoneRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[69]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5826,7 +5944,7 @@ func (x *FenceZoneRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FenceZoneRequest.ProtoReflect.Descriptor instead.
 func (*FenceZoneRequest) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{69}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *FenceZoneRequest) GetKeyspace() string {
@@ -5861,7 +5979,7 @@ type FenceZoneResponse struct {
 
 func (x *FenceZoneResponse) Reset() {
 	*x = FenceZoneResponse{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[70]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5873,7 +5991,7 @@ func (x *FenceZoneResponse) String() string {
 func (*FenceZoneResponse) ProtoMessage() {}
 
 func (x *FenceZoneResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[70]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5886,7 +6004,7 @@ func (x *FenceZoneResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FenceZoneResponse.ProtoReflect.Descriptor instead.
 func (*FenceZoneResponse) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{70}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *FenceZoneResponse) GetCatalogVersion() uint64 {
@@ -5917,7 +6035,7 @@ type WriteOffPartitionRequest struct {
 
 func (x *WriteOffPartitionRequest) Reset() {
 	*x = WriteOffPartitionRequest{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[71]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5929,7 +6047,7 @@ func (x *WriteOffPartitionRequest) String() string {
 func (*WriteOffPartitionRequest) ProtoMessage() {}
 
 func (x *WriteOffPartitionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[71]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5942,7 +6060,7 @@ func (x *WriteOffPartitionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteOffPartitionRequest.ProtoReflect.Descriptor instead.
 func (*WriteOffPartitionRequest) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{71}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *WriteOffPartitionRequest) GetKeyspace() string {
@@ -6005,7 +6123,7 @@ type WriteOffPartitionResponse struct {
 
 func (x *WriteOffPartitionResponse) Reset() {
 	*x = WriteOffPartitionResponse{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[72]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6017,7 +6135,7 @@ func (x *WriteOffPartitionResponse) String() string {
 func (*WriteOffPartitionResponse) ProtoMessage() {}
 
 func (x *WriteOffPartitionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[72]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6030,7 +6148,7 @@ func (x *WriteOffPartitionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteOffPartitionResponse.ProtoReflect.Descriptor instead.
 func (*WriteOffPartitionResponse) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{72}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *WriteOffPartitionResponse) GetWrittenOff() bool {
@@ -6059,7 +6177,7 @@ type RefoundDirectoryRequest struct {
 
 func (x *RefoundDirectoryRequest) Reset() {
 	*x = RefoundDirectoryRequest{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[73]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6071,7 +6189,7 @@ func (x *RefoundDirectoryRequest) String() string {
 func (*RefoundDirectoryRequest) ProtoMessage() {}
 
 func (x *RefoundDirectoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[73]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6084,7 +6202,7 @@ func (x *RefoundDirectoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefoundDirectoryRequest.ProtoReflect.Descriptor instead.
 func (*RefoundDirectoryRequest) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{73}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *RefoundDirectoryRequest) GetZone() string {
@@ -6133,7 +6251,7 @@ type RefoundDirectoryResponse struct {
 
 func (x *RefoundDirectoryResponse) Reset() {
 	*x = RefoundDirectoryResponse{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[74]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6145,7 +6263,7 @@ func (x *RefoundDirectoryResponse) String() string {
 func (*RefoundDirectoryResponse) ProtoMessage() {}
 
 func (x *RefoundDirectoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[74]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6158,7 +6276,7 @@ func (x *RefoundDirectoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefoundDirectoryResponse.ProtoReflect.Descriptor instead.
 func (*RefoundDirectoryResponse) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{74}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *RefoundDirectoryResponse) GetCatalogVersion() uint64 {
@@ -6187,7 +6305,7 @@ type Topology_Zone struct {
 
 func (x *Topology_Zone) Reset() {
 	*x = Topology_Zone{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[75]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6199,7 +6317,7 @@ func (x *Topology_Zone) String() string {
 func (*Topology_Zone) ProtoMessage() {}
 
 func (x *Topology_Zone) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[75]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6269,7 +6387,7 @@ type Topology_Site struct {
 
 func (x *Topology_Site) Reset() {
 	*x = Topology_Site{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[76]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6281,7 +6399,7 @@ func (x *Topology_Site) String() string {
 func (*Topology_Site) ProtoMessage() {}
 
 func (x *Topology_Site) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[76]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6330,7 +6448,7 @@ type Topology_Node struct {
 
 func (x *Topology_Node) Reset() {
 	*x = Topology_Node{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[77]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6342,7 +6460,7 @@ func (x *Topology_Node) String() string {
 func (*Topology_Node) ProtoMessage() {}
 
 func (x *Topology_Node) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[77]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6400,14 +6518,16 @@ type Keyspace_Feed struct {
 	// Whether an edit has the value that it replaced.
 	OldValues bool `protobuf:"varint,2,opt,name=old_values,json=oldValues,proto3" json:"old_values,omitempty"`
 	// The most that the partitions which one node leads keep together; 1 GiB at first.
-	BudgetBytes   uint64 `protobuf:"varint,3,opt,name=budget_bytes,json=budgetBytes,proto3" json:"budget_bytes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	BudgetBytes uint64 `protobuf:"varint,3,opt,name=budget_bytes,json=budgetBytes,proto3" json:"budget_bytes,omitempty"`
+	// As `MarkRecorder` was told.
+	GroupsWithoutBackup []string `protobuf:"bytes,4,rep,name=groups_without_backup,json=groupsWithoutBackup,proto3" json:"groups_without_backup,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Keyspace_Feed) Reset() {
 	*x = Keyspace_Feed{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[78]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6419,7 +6539,7 @@ func (x *Keyspace_Feed) String() string {
 func (*Keyspace_Feed) ProtoMessage() {}
 
 func (x *Keyspace_Feed) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[78]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6456,6 +6576,13 @@ func (x *Keyspace_Feed) GetBudgetBytes() uint64 {
 	return 0
 }
 
+func (x *Keyspace_Feed) GetGroupsWithoutBackup() []string {
+	if x != nil {
+		return x.GroupsWithoutBackup
+	}
+	return nil
+}
+
 // The zone that knows which of the names with a prefix exist.
 type Keyspace_Home struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -6467,7 +6594,7 @@ type Keyspace_Home struct {
 
 func (x *Keyspace_Home) Reset() {
 	*x = Keyspace_Home{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[79]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6479,7 +6606,7 @@ func (x *Keyspace_Home) String() string {
 func (*Keyspace_Home) ProtoMessage() {}
 
 func (x *Keyspace_Home) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[79]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6520,7 +6647,7 @@ type NodeStatus_Peer struct {
 
 func (x *NodeStatus_Peer) Reset() {
 	*x = NodeStatus_Peer{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[80]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6532,7 +6659,7 @@ func (x *NodeStatus_Peer) String() string {
 func (*NodeStatus_Peer) ProtoMessage() {}
 
 func (x *NodeStatus_Peer) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[80]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6578,7 +6705,7 @@ type NodeStatus_Certificate struct {
 
 func (x *NodeStatus_Certificate) Reset() {
 	*x = NodeStatus_Certificate{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[81]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6590,7 +6717,7 @@ func (x *NodeStatus_Certificate) String() string {
 func (*NodeStatus_Certificate) ProtoMessage() {}
 
 func (x *NodeStatus_Certificate) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[81]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6647,7 +6774,7 @@ type NodeStatus_Jump struct {
 
 func (x *NodeStatus_Jump) Reset() {
 	*x = NodeStatus_Jump{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[82]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6659,7 +6786,7 @@ func (x *NodeStatus_Jump) String() string {
 func (*NodeStatus_Jump) ProtoMessage() {}
 
 func (x *NodeStatus_Jump) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[82]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6717,7 +6844,7 @@ type ListPartitionsResponse_Entry struct {
 
 func (x *ListPartitionsResponse_Entry) Reset() {
 	*x = ListPartitionsResponse_Entry{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[84]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[86]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6729,7 +6856,7 @@ func (x *ListPartitionsResponse_Entry) String() string {
 func (*ListPartitionsResponse_Entry) ProtoMessage() {}
 
 func (x *ListPartitionsResponse_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[84]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[86]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6827,7 +6954,7 @@ type TradeRecord_Partner struct {
 
 func (x *TradeRecord_Partner) Reset() {
 	*x = TradeRecord_Partner{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[85]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[87]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6839,7 +6966,7 @@ func (x *TradeRecord_Partner) String() string {
 func (*TradeRecord_Partner) ProtoMessage() {}
 
 func (x *TradeRecord_Partner) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[85]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[87]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6887,7 +7014,7 @@ type ExportChangesResponse_Party struct {
 
 func (x *ExportChangesResponse_Party) Reset() {
 	*x = ExportChangesResponse_Party{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[87]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[89]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6899,7 +7026,7 @@ func (x *ExportChangesResponse_Party) String() string {
 func (*ExportChangesResponse_Party) ProtoMessage() {}
 
 func (x *ExportChangesResponse_Party) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[87]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[89]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6942,7 +7069,7 @@ type ExportChangesResponse_Trade struct {
 
 func (x *ExportChangesResponse_Trade) Reset() {
 	*x = ExportChangesResponse_Trade{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[88]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[90]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6954,7 +7081,7 @@ func (x *ExportChangesResponse_Trade) String() string {
 func (*ExportChangesResponse_Trade) ProtoMessage() {}
 
 func (x *ExportChangesResponse_Trade) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[88]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[90]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7002,7 +7129,7 @@ type ExportChangesResponse_Sum struct {
 
 func (x *ExportChangesResponse_Sum) Reset() {
 	*x = ExportChangesResponse_Sum{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[89]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[91]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7014,7 +7141,7 @@ func (x *ExportChangesResponse_Sum) String() string {
 func (*ExportChangesResponse_Sum) ProtoMessage() {}
 
 func (x *ExportChangesResponse_Sum) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[89]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[91]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7080,7 +7207,7 @@ type InspectPartitionsResponse_Record struct {
 
 func (x *InspectPartitionsResponse_Record) Reset() {
 	*x = InspectPartitionsResponse_Record{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[91]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[93]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7092,7 +7219,7 @@ func (x *InspectPartitionsResponse_Record) String() string {
 func (*InspectPartitionsResponse_Record) ProtoMessage() {}
 
 func (x *InspectPartitionsResponse_Record) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[91]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[93]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7105,7 +7232,7 @@ func (x *InspectPartitionsResponse_Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectPartitionsResponse_Record.ProtoReflect.Descriptor instead.
 func (*InspectPartitionsResponse_Record) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{68, 0}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{70, 0}
 }
 
 func (x *InspectPartitionsResponse_Record) GetPartition() []byte {
@@ -7230,7 +7357,7 @@ type InspectPartitionsResponse_Hashes struct {
 
 func (x *InspectPartitionsResponse_Hashes) Reset() {
 	*x = InspectPartitionsResponse_Hashes{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[92]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[94]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7242,7 +7369,7 @@ func (x *InspectPartitionsResponse_Hashes) String() string {
 func (*InspectPartitionsResponse_Hashes) ProtoMessage() {}
 
 func (x *InspectPartitionsResponse_Hashes) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[92]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[94]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7255,7 +7382,7 @@ func (x *InspectPartitionsResponse_Hashes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectPartitionsResponse_Hashes.ProtoReflect.Descriptor instead.
 func (*InspectPartitionsResponse_Hashes) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{68, 1}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{70, 1}
 }
 
 func (x *InspectPartitionsResponse_Hashes) GetDigest() uint64 {
@@ -7297,7 +7424,7 @@ type InspectPartitionsResponse_Stretch struct {
 
 func (x *InspectPartitionsResponse_Stretch) Reset() {
 	*x = InspectPartitionsResponse_Stretch{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[93]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[95]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7309,7 +7436,7 @@ func (x *InspectPartitionsResponse_Stretch) String() string {
 func (*InspectPartitionsResponse_Stretch) ProtoMessage() {}
 
 func (x *InspectPartitionsResponse_Stretch) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[93]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[95]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7322,7 +7449,7 @@ func (x *InspectPartitionsResponse_Stretch) ProtoReflect() protoreflect.Message 
 
 // Deprecated: Use InspectPartitionsResponse_Stretch.ProtoReflect.Descriptor instead.
 func (*InspectPartitionsResponse_Stretch) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{68, 2}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{70, 2}
 }
 
 func (x *InspectPartitionsResponse_Stretch) GetFirst() uint64 {
@@ -7354,7 +7481,7 @@ type InspectPartitionsResponse_Remnant struct {
 
 func (x *InspectPartitionsResponse_Remnant) Reset() {
 	*x = InspectPartitionsResponse_Remnant{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[94]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[96]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7366,7 +7493,7 @@ func (x *InspectPartitionsResponse_Remnant) String() string {
 func (*InspectPartitionsResponse_Remnant) ProtoMessage() {}
 
 func (x *InspectPartitionsResponse_Remnant) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[94]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[96]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7379,7 +7506,7 @@ func (x *InspectPartitionsResponse_Remnant) ProtoReflect() protoreflect.Message 
 
 // Deprecated: Use InspectPartitionsResponse_Remnant.ProtoReflect.Descriptor instead.
 func (*InspectPartitionsResponse_Remnant) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{68, 3}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{70, 3}
 }
 
 func (x *InspectPartitionsResponse_Remnant) GetCommitted() uint64 {
@@ -7413,7 +7540,7 @@ type InspectPartitionsResponse_Members struct {
 
 func (x *InspectPartitionsResponse_Members) Reset() {
 	*x = InspectPartitionsResponse_Members{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[95]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[97]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7425,7 +7552,7 @@ func (x *InspectPartitionsResponse_Members) String() string {
 func (*InspectPartitionsResponse_Members) ProtoMessage() {}
 
 func (x *InspectPartitionsResponse_Members) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[95]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[97]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7438,7 +7565,7 @@ func (x *InspectPartitionsResponse_Members) ProtoReflect() protoreflect.Message 
 
 // Deprecated: Use InspectPartitionsResponse_Members.ProtoReflect.Descriptor instead.
 func (*InspectPartitionsResponse_Members) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{68, 4}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{70, 4}
 }
 
 func (x *InspectPartitionsResponse_Members) GetMembers() []*Member {
@@ -7484,7 +7611,7 @@ const file_edgeward_v1_cluster_proto_rawDesc = "" +
 	"\fall_editions\x18\x01 \x01(\bR\vallEditions\x12\x16\n" +
 	"\x06newest\x18\x02 \x01(\bR\x06newest\"L\n" +
 	"\x15ListKeyspacesResponse\x123\n" +
-	"\tkeyspaces\x18\x01 \x03(\v2\x15.edgeward.v1.KeyspaceR\tkeyspaces\"\xe4\x04\n" +
+	"\tkeyspaces\x18\x01 \x03(\v2\x15.edgeward.v1.KeyspaceR\tkeyspaces\"\xb5\x05\n" +
 	"\bKeyspace\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0f\n" +
 	"\x03f_d\x18\x02 \x01(\rR\x02fD\x12\x0f\n" +
@@ -7498,12 +7625,14 @@ const file_edgeward_v1_cluster_proto_rawDesc = "" +
 	"\vreplaced_by\x18\t \x01(\x04R\n" +
 	"replacedBy\x12.\n" +
 	"\x04feed\x18\n" +
-	" \x01(\v2\x1a.edgeward.v1.Keyspace.FeedR\x04feed\x1a`\n" +
+	" \x01(\v2\x1a.edgeward.v1.Keyspace.FeedR\x04feed\x12\x1a\n" +
+	"\bdropping\x18\f \x01(\bR\bdropping\x1a\x94\x01\n" +
 	"\x04Feed\x12\x16\n" +
 	"\x06groups\x18\x01 \x03(\tR\x06groups\x12\x1d\n" +
 	"\n" +
 	"old_values\x18\x02 \x01(\bR\toldValues\x12!\n" +
-	"\fbudget_bytes\x18\x03 \x01(\x04R\vbudgetBytes\x1a2\n" +
+	"\fbudget_bytes\x18\x03 \x01(\x04R\vbudgetBytes\x122\n" +
+	"\x15groups_without_backup\x18\x04 \x03(\tR\x13groupsWithoutBackup\x1a2\n" +
 	"\x04Home\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\fR\x06prefix\x12\x12\n" +
 	"\x04zone\x18\x02 \x01(\tR\x04zone\"j\n" +
@@ -7886,7 +8015,12 @@ const file_edgeward_v1_cluster_proto_rawDesc = "" +
 	"\x12KeepChangesRequest\x12\x1a\n" +
 	"\bkeyspace\x18\x01 \x01(\tR\bkeyspace\x12\x17\n" +
 	"\akeep_ms\x18\x02 \x01(\rR\x06keepMs\"\x15\n" +
-	"\x13KeepChangesResponse\"\x9e\x01\n" +
+	"\x13KeepChangesResponse\"j\n" +
+	"\x13MarkRecorderRequest\x12\x1a\n" +
+	"\bkeyspace\x18\x01 \x01(\tR\bkeyspace\x12\x14\n" +
+	"\x05group\x18\x02 \x01(\tR\x05group\x12!\n" +
+	"\flacks_backup\x18\x03 \x01(\bR\vlacksBackup\"\x16\n" +
+	"\x14MarkRecorderResponse\"\x9e\x01\n" +
 	"\x03End\x12\x1a\n" +
 	"\bkeyspace\x18\x01 \x01(\tR\bkeyspace\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\fR\tpartition\x12\x1e\n" +
@@ -7919,11 +8053,12 @@ const file_edgeward_v1_cluster_proto_rawDesc = "" +
 	"\rSTAGE_LOADING\x10\x00\x12\x11\n" +
 	"\rSTAGE_SEALING\x10\x01\x12\x13\n" +
 	"\x0fSTAGE_PUBLISHED\x10\x02\x12\x13\n" +
-	"\x0fSTAGE_ABANDONED\x10\x03\"\xf7\x01\n" +
+	"\x0fSTAGE_ABANDONED\x10\x03\"\x9e\x02\n" +
 	"\x16AdvanceEditionsRequest\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12<\n" +
 	"\x04step\x18\x02 \x01(\x0e2(.edgeward.v1.AdvanceEditionsRequest.StepR\x04step\x12'\n" +
-	"\x0fhighest_version\x18\x03 \x01(\x04R\x0ehighestVersion\"^\n" +
+	"\x0fhighest_version\x18\x03 \x01(\x04R\x0ehighestVersion\x12%\n" +
+	"\x0edespite_others\x18\x04 \x01(\bR\rdespiteOthers\"^\n" +
 	"\x04Step\x12\x14\n" +
 	"\x10STEP_UNSPECIFIED\x10\x00\x12\r\n" +
 	"\tSTEP_MARK\x10\x01\x12\r\n" +
@@ -8101,7 +8236,7 @@ const file_edgeward_v1_cluster_proto_rawDesc = "" +
 	"\vACCESS_READ\x10\x00\x12\x0f\n" +
 	"\vACCESS_EDIT\x10\x01\x12\x10\n" +
 	"\fACCESS_WRITE\x10\x02\x12\x10\n" +
-	"\fACCESS_ADMIN\x10\x032\xea\x16\n" +
+	"\fACCESS_ADMIN\x10\x032\xbf\x17\n" +
 	"\aCluster\x12E\n" +
 	"\vGetTopology\x12\x1f.edgeward.v1.GetTopologyRequest\x1a\x15.edgeward.v1.Topology\x12C\n" +
 	"\tGetStatus\x12\x1d.edgeward.v1.GetStatusRequest\x1a\x17.edgeward.v1.NodeStatus\x12V\n" +
@@ -8128,6 +8263,7 @@ const file_edgeward_v1_cluster_proto_rawDesc = "" +
 	"\x0fExportPartition\x12#.edgeward.v1.ExportPartitionRequest\x1a$.edgeward.v1.ExportPartitionResponse\x12V\n" +
 	"\rExportChanges\x12!.edgeward.v1.ExportChangesRequest\x1a\".edgeward.v1.ExportChangesResponse\x12P\n" +
 	"\vKeepChanges\x12\x1f.edgeward.v1.KeepChangesRequest\x1a .edgeward.v1.KeepChangesResponse\x12S\n" +
+	"\fMarkRecorder\x12 .edgeward.v1.MarkRecorderRequest\x1a!.edgeward.v1.MarkRecorderResponse\x12S\n" +
 	"\fTrackRestore\x12 .edgeward.v1.TrackRestoreRequest\x1a!.edgeward.v1.TrackRestoreResponse\x12I\n" +
 	"\rBeginEditions\x12!.edgeward.v1.BeginEditionsRequest\x1a\x15.edgeward.v1.Editions\x12M\n" +
 	"\x0fAdvanceEditions\x12#.edgeward.v1.AdvanceEditionsRequest\x1a\x15.edgeward.v1.Editions\x12Y\n" +
@@ -8153,7 +8289,7 @@ func file_edgeward_v1_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_edgeward_v1_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 12)
-var file_edgeward_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 98)
+var file_edgeward_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 100)
 var file_edgeward_v1_cluster_proto_goTypes = []any{
 	(Access)(0),                               // 0: edgeward.v1.Access
 	(Keyspace_State)(0),                       // 1: edgeward.v1.Keyspace.State
@@ -8218,126 +8354,128 @@ var file_edgeward_v1_cluster_proto_goTypes = []any{
 	(*ExportChangesResponse)(nil),             // 60: edgeward.v1.ExportChangesResponse
 	(*KeepChangesRequest)(nil),                // 61: edgeward.v1.KeepChangesRequest
 	(*KeepChangesResponse)(nil),               // 62: edgeward.v1.KeepChangesResponse
-	(*End)(nil),                               // 63: edgeward.v1.End
-	(*Gap)(nil),                               // 64: edgeward.v1.Gap
-	(*TrackRestoreRequest)(nil),               // 65: edgeward.v1.TrackRestoreRequest
-	(*TrackRestoreResponse)(nil),              // 66: edgeward.v1.TrackRestoreResponse
-	(*BeginEditionsRequest)(nil),              // 67: edgeward.v1.BeginEditionsRequest
-	(*Editions)(nil),                          // 68: edgeward.v1.Editions
-	(*AdvanceEditionsRequest)(nil),            // 69: edgeward.v1.AdvanceEditionsRequest
-	(*SealPartitionsRequest)(nil),             // 70: edgeward.v1.SealPartitionsRequest
-	(*SealPartitionsResponse)(nil),            // 71: edgeward.v1.SealPartitionsResponse
-	(*ErasePartitionRequest)(nil),             // 72: edgeward.v1.ErasePartitionRequest
-	(*ErasePartitionResponse)(nil),            // 73: edgeward.v1.ErasePartitionResponse
-	(*RestorePartitionRequest)(nil),           // 74: edgeward.v1.RestorePartitionRequest
-	(*RebuiltEntry)(nil),                      // 75: edgeward.v1.RebuiltEntry
-	(*RestorePartitionResponse)(nil),          // 76: edgeward.v1.RestorePartitionResponse
-	(*ListRecordsRequest)(nil),                // 77: edgeward.v1.ListRecordsRequest
-	(*ListRecordsResponse)(nil),               // 78: edgeward.v1.ListRecordsResponse
-	(*InspectPartitionsRequest)(nil),          // 79: edgeward.v1.InspectPartitionsRequest
-	(*InspectPartitionsResponse)(nil),         // 80: edgeward.v1.InspectPartitionsResponse
-	(*FenceZoneRequest)(nil),                  // 81: edgeward.v1.FenceZoneRequest
-	(*FenceZoneResponse)(nil),                 // 82: edgeward.v1.FenceZoneResponse
-	(*WriteOffPartitionRequest)(nil),          // 83: edgeward.v1.WriteOffPartitionRequest
-	(*WriteOffPartitionResponse)(nil),         // 84: edgeward.v1.WriteOffPartitionResponse
-	(*RefoundDirectoryRequest)(nil),           // 85: edgeward.v1.RefoundDirectoryRequest
-	(*RefoundDirectoryResponse)(nil),          // 86: edgeward.v1.RefoundDirectoryResponse
-	(*Topology_Zone)(nil),                     // 87: edgeward.v1.Topology.Zone
-	(*Topology_Site)(nil),                     // 88: edgeward.v1.Topology.Site
-	(*Topology_Node)(nil),                     // 89: edgeward.v1.Topology.Node
-	(*Keyspace_Feed)(nil),                     // 90: edgeward.v1.Keyspace.Feed
-	(*Keyspace_Home)(nil),                     // 91: edgeward.v1.Keyspace.Home
-	(*NodeStatus_Peer)(nil),                   // 92: edgeward.v1.NodeStatus.Peer
-	(*NodeStatus_Certificate)(nil),            // 93: edgeward.v1.NodeStatus.Certificate
-	(*NodeStatus_Jump)(nil),                   // 94: edgeward.v1.NodeStatus.Jump
-	nil,                                       // 95: edgeward.v1.Stats.ForkedEntry
-	(*ListPartitionsResponse_Entry)(nil),      // 96: edgeward.v1.ListPartitionsResponse.Entry
-	(*TradeRecord_Partner)(nil),               // 97: edgeward.v1.TradeRecord.Partner
-	nil,                                       // 98: edgeward.v1.ExportPartitionResponse.ProvisionalTtlsMsEntry
-	(*ExportChangesResponse_Party)(nil),       // 99: edgeward.v1.ExportChangesResponse.Party
-	(*ExportChangesResponse_Trade)(nil),       // 100: edgeward.v1.ExportChangesResponse.Trade
-	(*ExportChangesResponse_Sum)(nil),         // 101: edgeward.v1.ExportChangesResponse.Sum
-	nil,                                       // 102: edgeward.v1.RestorePartitionRequest.ProvisionalTtlsMsEntry
-	(*InspectPartitionsResponse_Record)(nil),  // 103: edgeward.v1.InspectPartitionsResponse.Record
-	(*InspectPartitionsResponse_Hashes)(nil),  // 104: edgeward.v1.InspectPartitionsResponse.Hashes
-	(*InspectPartitionsResponse_Stretch)(nil), // 105: edgeward.v1.InspectPartitionsResponse.Stretch
-	(*InspectPartitionsResponse_Remnant)(nil), // 106: edgeward.v1.InspectPartitionsResponse.Remnant
-	(*InspectPartitionsResponse_Members)(nil), // 107: edgeward.v1.InspectPartitionsResponse.Members
-	nil,            // 108: edgeward.v1.InspectPartitionsResponse.ZonesEntry
-	nil,            // 109: edgeward.v1.RefoundDirectoryRequest.GenerationsEntry
-	(*Item)(nil),   // 110: edgeward.v1.Item
-	(*Ballot)(nil), // 111: edgeward.v1.Ballot
-	(*Change)(nil), // 112: edgeward.v1.Change
-	(*Intent)(nil), // 113: edgeward.v1.Intent
+	(*MarkRecorderRequest)(nil),               // 63: edgeward.v1.MarkRecorderRequest
+	(*MarkRecorderResponse)(nil),              // 64: edgeward.v1.MarkRecorderResponse
+	(*End)(nil),                               // 65: edgeward.v1.End
+	(*Gap)(nil),                               // 66: edgeward.v1.Gap
+	(*TrackRestoreRequest)(nil),               // 67: edgeward.v1.TrackRestoreRequest
+	(*TrackRestoreResponse)(nil),              // 68: edgeward.v1.TrackRestoreResponse
+	(*BeginEditionsRequest)(nil),              // 69: edgeward.v1.BeginEditionsRequest
+	(*Editions)(nil),                          // 70: edgeward.v1.Editions
+	(*AdvanceEditionsRequest)(nil),            // 71: edgeward.v1.AdvanceEditionsRequest
+	(*SealPartitionsRequest)(nil),             // 72: edgeward.v1.SealPartitionsRequest
+	(*SealPartitionsResponse)(nil),            // 73: edgeward.v1.SealPartitionsResponse
+	(*ErasePartitionRequest)(nil),             // 74: edgeward.v1.ErasePartitionRequest
+	(*ErasePartitionResponse)(nil),            // 75: edgeward.v1.ErasePartitionResponse
+	(*RestorePartitionRequest)(nil),           // 76: edgeward.v1.RestorePartitionRequest
+	(*RebuiltEntry)(nil),                      // 77: edgeward.v1.RebuiltEntry
+	(*RestorePartitionResponse)(nil),          // 78: edgeward.v1.RestorePartitionResponse
+	(*ListRecordsRequest)(nil),                // 79: edgeward.v1.ListRecordsRequest
+	(*ListRecordsResponse)(nil),               // 80: edgeward.v1.ListRecordsResponse
+	(*InspectPartitionsRequest)(nil),          // 81: edgeward.v1.InspectPartitionsRequest
+	(*InspectPartitionsResponse)(nil),         // 82: edgeward.v1.InspectPartitionsResponse
+	(*FenceZoneRequest)(nil),                  // 83: edgeward.v1.FenceZoneRequest
+	(*FenceZoneResponse)(nil),                 // 84: edgeward.v1.FenceZoneResponse
+	(*WriteOffPartitionRequest)(nil),          // 85: edgeward.v1.WriteOffPartitionRequest
+	(*WriteOffPartitionResponse)(nil),         // 86: edgeward.v1.WriteOffPartitionResponse
+	(*RefoundDirectoryRequest)(nil),           // 87: edgeward.v1.RefoundDirectoryRequest
+	(*RefoundDirectoryResponse)(nil),          // 88: edgeward.v1.RefoundDirectoryResponse
+	(*Topology_Zone)(nil),                     // 89: edgeward.v1.Topology.Zone
+	(*Topology_Site)(nil),                     // 90: edgeward.v1.Topology.Site
+	(*Topology_Node)(nil),                     // 91: edgeward.v1.Topology.Node
+	(*Keyspace_Feed)(nil),                     // 92: edgeward.v1.Keyspace.Feed
+	(*Keyspace_Home)(nil),                     // 93: edgeward.v1.Keyspace.Home
+	(*NodeStatus_Peer)(nil),                   // 94: edgeward.v1.NodeStatus.Peer
+	(*NodeStatus_Certificate)(nil),            // 95: edgeward.v1.NodeStatus.Certificate
+	(*NodeStatus_Jump)(nil),                   // 96: edgeward.v1.NodeStatus.Jump
+	nil,                                       // 97: edgeward.v1.Stats.ForkedEntry
+	(*ListPartitionsResponse_Entry)(nil),      // 98: edgeward.v1.ListPartitionsResponse.Entry
+	(*TradeRecord_Partner)(nil),               // 99: edgeward.v1.TradeRecord.Partner
+	nil,                                       // 100: edgeward.v1.ExportPartitionResponse.ProvisionalTtlsMsEntry
+	(*ExportChangesResponse_Party)(nil),       // 101: edgeward.v1.ExportChangesResponse.Party
+	(*ExportChangesResponse_Trade)(nil),       // 102: edgeward.v1.ExportChangesResponse.Trade
+	(*ExportChangesResponse_Sum)(nil),         // 103: edgeward.v1.ExportChangesResponse.Sum
+	nil,                                       // 104: edgeward.v1.RestorePartitionRequest.ProvisionalTtlsMsEntry
+	(*InspectPartitionsResponse_Record)(nil),  // 105: edgeward.v1.InspectPartitionsResponse.Record
+	(*InspectPartitionsResponse_Hashes)(nil),  // 106: edgeward.v1.InspectPartitionsResponse.Hashes
+	(*InspectPartitionsResponse_Stretch)(nil), // 107: edgeward.v1.InspectPartitionsResponse.Stretch
+	(*InspectPartitionsResponse_Remnant)(nil), // 108: edgeward.v1.InspectPartitionsResponse.Remnant
+	(*InspectPartitionsResponse_Members)(nil), // 109: edgeward.v1.InspectPartitionsResponse.Members
+	nil,            // 110: edgeward.v1.InspectPartitionsResponse.ZonesEntry
+	nil,            // 111: edgeward.v1.RefoundDirectoryRequest.GenerationsEntry
+	(*Item)(nil),   // 112: edgeward.v1.Item
+	(*Ballot)(nil), // 113: edgeward.v1.Ballot
+	(*Change)(nil), // 114: edgeward.v1.Change
+	(*Intent)(nil), // 115: edgeward.v1.Intent
 }
 var file_edgeward_v1_cluster_proto_depIdxs = []int32{
-	87,  // 0: edgeward.v1.Topology.zones:type_name -> edgeward.v1.Topology.Zone
+	89,  // 0: edgeward.v1.Topology.zones:type_name -> edgeward.v1.Topology.Zone
 	16,  // 1: edgeward.v1.ListKeyspacesResponse.keyspaces:type_name -> edgeward.v1.Keyspace
-	91,  // 2: edgeward.v1.Keyspace.homes:type_name -> edgeward.v1.Keyspace.Home
+	93,  // 2: edgeward.v1.Keyspace.homes:type_name -> edgeward.v1.Keyspace.Home
 	1,   // 3: edgeward.v1.Keyspace.state:type_name -> edgeward.v1.Keyspace.State
-	90,  // 4: edgeward.v1.Keyspace.feed:type_name -> edgeward.v1.Keyspace.Feed
+	92,  // 4: edgeward.v1.Keyspace.feed:type_name -> edgeward.v1.Keyspace.Feed
 	0,   // 5: edgeward.v1.Rule.access:type_name -> edgeward.v1.Access
 	20,  // 6: edgeward.v1.Grant.rules:type_name -> edgeward.v1.Rule
 	20,  // 7: edgeward.v1.SigningKey.rules:type_name -> edgeward.v1.Rule
 	22,  // 8: edgeward.v1.ListSigningKeysResponse.keys:type_name -> edgeward.v1.SigningKey
 	2,   // 9: edgeward.v1.NodeStatus.phase:type_name -> edgeward.v1.NodeStatus.Phase
-	92,  // 10: edgeward.v1.NodeStatus.peers:type_name -> edgeward.v1.NodeStatus.Peer
+	94,  // 10: edgeward.v1.NodeStatus.peers:type_name -> edgeward.v1.NodeStatus.Peer
 	38,  // 11: edgeward.v1.NodeStatus.stats:type_name -> edgeward.v1.Stats
 	40,  // 12: edgeward.v1.NodeStatus.totals:type_name -> edgeward.v1.Totals
 	41,  // 13: edgeward.v1.NodeStatus.events:type_name -> edgeward.v1.EventCounts
-	93,  // 14: edgeward.v1.NodeStatus.certificates:type_name -> edgeward.v1.NodeStatus.Certificate
-	94,  // 15: edgeward.v1.NodeStatus.refused_jump:type_name -> edgeward.v1.NodeStatus.Jump
+	95,  // 14: edgeward.v1.NodeStatus.certificates:type_name -> edgeward.v1.NodeStatus.Certificate
+	96,  // 15: edgeward.v1.NodeStatus.refused_jump:type_name -> edgeward.v1.NodeStatus.Jump
 	39,  // 16: edgeward.v1.Stats.stranded:type_name -> edgeward.v1.Stranded
-	95,  // 17: edgeward.v1.Stats.forked:type_name -> edgeward.v1.Stats.ForkedEntry
+	97,  // 17: edgeward.v1.Stats.forked:type_name -> edgeward.v1.Stats.ForkedEntry
 	4,   // 18: edgeward.v1.SetNodeStateRequest.state:type_name -> edgeward.v1.SetNodeStateRequest.State
-	96,  // 19: edgeward.v1.ListPartitionsResponse.entries:type_name -> edgeward.v1.ListPartitionsResponse.Entry
-	96,  // 20: edgeward.v1.ListPartitionsResponse.registries:type_name -> edgeward.v1.ListPartitionsResponse.Entry
-	103, // 21: edgeward.v1.ListPartitionsResponse.epitaphs:type_name -> edgeward.v1.InspectPartitionsResponse.Record
+	98,  // 19: edgeward.v1.ListPartitionsResponse.entries:type_name -> edgeward.v1.ListPartitionsResponse.Entry
+	98,  // 20: edgeward.v1.ListPartitionsResponse.registries:type_name -> edgeward.v1.ListPartitionsResponse.Entry
+	105, // 21: edgeward.v1.ListPartitionsResponse.epitaphs:type_name -> edgeward.v1.InspectPartitionsResponse.Record
 	56,  // 22: edgeward.v1.PartitionSummary.issue_times:type_name -> edgeward.v1.TimeRange
 	55,  // 23: edgeward.v1.PartitionSummary.trades:type_name -> edgeward.v1.TradeRecord
-	97,  // 24: edgeward.v1.TradeRecord.partners:type_name -> edgeward.v1.TradeRecord.Partner
+	99,  // 24: edgeward.v1.TradeRecord.partners:type_name -> edgeward.v1.TradeRecord.Partner
 	5,   // 25: edgeward.v1.ExportPartitionRequest.part:type_name -> edgeward.v1.ExportPartitionRequest.Part
 	54,  // 26: edgeward.v1.ExportPartitionResponse.summary:type_name -> edgeward.v1.PartitionSummary
-	110, // 27: edgeward.v1.ExportPartitionResponse.items:type_name -> edgeward.v1.Item
-	98,  // 28: edgeward.v1.ExportPartitionResponse.provisional_ttls_ms:type_name -> edgeward.v1.ExportPartitionResponse.ProvisionalTtlsMsEntry
-	111, // 29: edgeward.v1.ExportPartitionResponse.stamp:type_name -> edgeward.v1.Ballot
-	64,  // 30: edgeward.v1.ExportPartitionResponse.gaps:type_name -> edgeward.v1.Gap
-	63,  // 31: edgeward.v1.ExportPartitionResponse.ends:type_name -> edgeward.v1.End
-	112, // 32: edgeward.v1.ExportChangesResponse.changes:type_name -> edgeward.v1.Change
-	100, // 33: edgeward.v1.ExportChangesResponse.trades:type_name -> edgeward.v1.ExportChangesResponse.Trade
+	112, // 27: edgeward.v1.ExportPartitionResponse.items:type_name -> edgeward.v1.Item
+	100, // 28: edgeward.v1.ExportPartitionResponse.provisional_ttls_ms:type_name -> edgeward.v1.ExportPartitionResponse.ProvisionalTtlsMsEntry
+	113, // 29: edgeward.v1.ExportPartitionResponse.stamp:type_name -> edgeward.v1.Ballot
+	66,  // 30: edgeward.v1.ExportPartitionResponse.gaps:type_name -> edgeward.v1.Gap
+	65,  // 31: edgeward.v1.ExportPartitionResponse.ends:type_name -> edgeward.v1.End
+	114, // 32: edgeward.v1.ExportChangesResponse.changes:type_name -> edgeward.v1.Change
+	102, // 33: edgeward.v1.ExportChangesResponse.trades:type_name -> edgeward.v1.ExportChangesResponse.Trade
 	54,  // 34: edgeward.v1.ExportChangesResponse.expiries:type_name -> edgeward.v1.PartitionSummary
-	101, // 35: edgeward.v1.ExportChangesResponse.sums:type_name -> edgeward.v1.ExportChangesResponse.Sum
+	103, // 35: edgeward.v1.ExportChangesResponse.sums:type_name -> edgeward.v1.ExportChangesResponse.Sum
 	16,  // 36: edgeward.v1.BeginEditionsRequest.keyspaces:type_name -> edgeward.v1.Keyspace
 	6,   // 37: edgeward.v1.Editions.stage:type_name -> edgeward.v1.Editions.Stage
 	7,   // 38: edgeward.v1.AdvanceEditionsRequest.step:type_name -> edgeward.v1.AdvanceEditionsRequest.Step
 	8,   // 39: edgeward.v1.RestorePartitionRequest.replaces:type_name -> edgeward.v1.RestorePartitionRequest.Replaces
 	54,  // 40: edgeward.v1.RestorePartitionRequest.source:type_name -> edgeward.v1.PartitionSummary
-	110, // 41: edgeward.v1.RestorePartitionRequest.items:type_name -> edgeward.v1.Item
-	102, // 42: edgeward.v1.RestorePartitionRequest.provisional_ttls_ms:type_name -> edgeward.v1.RestorePartitionRequest.ProvisionalTtlsMsEntry
-	75,  // 43: edgeward.v1.RestorePartitionRequest.entries:type_name -> edgeward.v1.RebuiltEntry
+	112, // 41: edgeward.v1.RestorePartitionRequest.items:type_name -> edgeward.v1.Item
+	104, // 42: edgeward.v1.RestorePartitionRequest.provisional_ttls_ms:type_name -> edgeward.v1.RestorePartitionRequest.ProvisionalTtlsMsEntry
+	77,  // 43: edgeward.v1.RestorePartitionRequest.entries:type_name -> edgeward.v1.RebuiltEntry
 	9,   // 44: edgeward.v1.RestorePartitionRequest.guard:type_name -> edgeward.v1.RestorePartitionRequest.Guard
 	10,  // 45: edgeward.v1.RestorePartitionResponse.outcome:type_name -> edgeward.v1.RestorePartitionResponse.Outcome
 	55,  // 46: edgeward.v1.RestorePartitionResponse.trades:type_name -> edgeward.v1.TradeRecord
-	111, // 47: edgeward.v1.InspectPartitionsRequest.saved_stamp:type_name -> edgeward.v1.Ballot
-	103, // 48: edgeward.v1.InspectPartitionsResponse.records:type_name -> edgeward.v1.InspectPartitionsResponse.Record
-	108, // 49: edgeward.v1.InspectPartitionsResponse.zones:type_name -> edgeward.v1.InspectPartitionsResponse.ZonesEntry
-	109, // 50: edgeward.v1.RefoundDirectoryRequest.generations:type_name -> edgeward.v1.RefoundDirectoryRequest.GenerationsEntry
+	113, // 47: edgeward.v1.InspectPartitionsRequest.saved_stamp:type_name -> edgeward.v1.Ballot
+	105, // 48: edgeward.v1.InspectPartitionsResponse.records:type_name -> edgeward.v1.InspectPartitionsResponse.Record
+	110, // 49: edgeward.v1.InspectPartitionsResponse.zones:type_name -> edgeward.v1.InspectPartitionsResponse.ZonesEntry
+	111, // 50: edgeward.v1.RefoundDirectoryRequest.generations:type_name -> edgeward.v1.RefoundDirectoryRequest.GenerationsEntry
 	51,  // 51: edgeward.v1.RefoundDirectoryRequest.members:type_name -> edgeward.v1.Member
-	88,  // 52: edgeward.v1.Topology.Zone.sites:type_name -> edgeward.v1.Topology.Site
-	89,  // 53: edgeward.v1.Topology.Site.nodes:type_name -> edgeward.v1.Topology.Node
+	90,  // 52: edgeward.v1.Topology.Zone.sites:type_name -> edgeward.v1.Topology.Site
+	91,  // 53: edgeward.v1.Topology.Site.nodes:type_name -> edgeward.v1.Topology.Node
 	3,   // 54: edgeward.v1.NodeStatus.Certificate.kind:type_name -> edgeward.v1.NodeStatus.Certificate.Kind
-	111, // 55: edgeward.v1.ListPartitionsResponse.Entry.floor:type_name -> edgeward.v1.Ballot
+	113, // 55: edgeward.v1.ListPartitionsResponse.Entry.floor:type_name -> edgeward.v1.Ballot
 	51,  // 56: edgeward.v1.ListPartitionsResponse.Entry.members:type_name -> edgeward.v1.Member
-	99,  // 57: edgeward.v1.ExportChangesResponse.Trade.others:type_name -> edgeward.v1.ExportChangesResponse.Party
-	113, // 58: edgeward.v1.InspectPartitionsResponse.Record.live_intents:type_name -> edgeward.v1.Intent
-	107, // 59: edgeward.v1.InspectPartitionsResponse.Record.members:type_name -> edgeward.v1.InspectPartitionsResponse.Members
-	111, // 60: edgeward.v1.InspectPartitionsResponse.Record.floor:type_name -> edgeward.v1.Ballot
-	106, // 61: edgeward.v1.InspectPartitionsResponse.Record.remnant:type_name -> edgeward.v1.InspectPartitionsResponse.Remnant
+	101, // 57: edgeward.v1.ExportChangesResponse.Trade.others:type_name -> edgeward.v1.ExportChangesResponse.Party
+	115, // 58: edgeward.v1.InspectPartitionsResponse.Record.live_intents:type_name -> edgeward.v1.Intent
+	109, // 59: edgeward.v1.InspectPartitionsResponse.Record.members:type_name -> edgeward.v1.InspectPartitionsResponse.Members
+	113, // 60: edgeward.v1.InspectPartitionsResponse.Record.floor:type_name -> edgeward.v1.Ballot
+	108, // 61: edgeward.v1.InspectPartitionsResponse.Record.remnant:type_name -> edgeward.v1.InspectPartitionsResponse.Remnant
 	11,  // 62: edgeward.v1.InspectPartitionsResponse.Record.health:type_name -> edgeward.v1.InspectPartitionsResponse.Health
-	104, // 63: edgeward.v1.InspectPartitionsResponse.Record.hashes:type_name -> edgeward.v1.InspectPartitionsResponse.Hashes
-	105, // 64: edgeward.v1.InspectPartitionsResponse.Hashes.stretches:type_name -> edgeward.v1.InspectPartitionsResponse.Stretch
-	111, // 65: edgeward.v1.InspectPartitionsResponse.Stretch.ballot:type_name -> edgeward.v1.Ballot
-	111, // 66: edgeward.v1.InspectPartitionsResponse.Remnant.stamp:type_name -> edgeward.v1.Ballot
+	106, // 63: edgeward.v1.InspectPartitionsResponse.Record.hashes:type_name -> edgeward.v1.InspectPartitionsResponse.Hashes
+	107, // 64: edgeward.v1.InspectPartitionsResponse.Hashes.stretches:type_name -> edgeward.v1.InspectPartitionsResponse.Stretch
+	113, // 65: edgeward.v1.InspectPartitionsResponse.Stretch.ballot:type_name -> edgeward.v1.Ballot
+	113, // 66: edgeward.v1.InspectPartitionsResponse.Remnant.stamp:type_name -> edgeward.v1.Ballot
 	51,  // 67: edgeward.v1.InspectPartitionsResponse.Members.members:type_name -> edgeward.v1.Member
 	12,  // 68: edgeward.v1.Cluster.GetTopology:input_type -> edgeward.v1.GetTopologyRequest
 	36,  // 69: edgeward.v1.Cluster.GetStatus:input_type -> edgeward.v1.GetStatusRequest
@@ -8363,54 +8501,56 @@ var file_edgeward_v1_cluster_proto_depIdxs = []int32{
 	57,  // 89: edgeward.v1.Cluster.ExportPartition:input_type -> edgeward.v1.ExportPartitionRequest
 	59,  // 90: edgeward.v1.Cluster.ExportChanges:input_type -> edgeward.v1.ExportChangesRequest
 	61,  // 91: edgeward.v1.Cluster.KeepChanges:input_type -> edgeward.v1.KeepChangesRequest
-	65,  // 92: edgeward.v1.Cluster.TrackRestore:input_type -> edgeward.v1.TrackRestoreRequest
-	67,  // 93: edgeward.v1.Cluster.BeginEditions:input_type -> edgeward.v1.BeginEditionsRequest
-	69,  // 94: edgeward.v1.Cluster.AdvanceEditions:input_type -> edgeward.v1.AdvanceEditionsRequest
-	70,  // 95: edgeward.v1.Cluster.SealPartitions:input_type -> edgeward.v1.SealPartitionsRequest
-	72,  // 96: edgeward.v1.Cluster.ErasePartition:input_type -> edgeward.v1.ErasePartitionRequest
-	74,  // 97: edgeward.v1.Cluster.RestorePartition:input_type -> edgeward.v1.RestorePartitionRequest
-	77,  // 98: edgeward.v1.Cluster.ListRecords:input_type -> edgeward.v1.ListRecordsRequest
-	79,  // 99: edgeward.v1.Cluster.InspectPartitions:input_type -> edgeward.v1.InspectPartitionsRequest
-	81,  // 100: edgeward.v1.Cluster.FenceZone:input_type -> edgeward.v1.FenceZoneRequest
-	83,  // 101: edgeward.v1.Cluster.WriteOffPartition:input_type -> edgeward.v1.WriteOffPartitionRequest
-	85,  // 102: edgeward.v1.Cluster.RefoundDirectory:input_type -> edgeward.v1.RefoundDirectoryRequest
-	13,  // 103: edgeward.v1.Cluster.GetTopology:output_type -> edgeward.v1.Topology
-	37,  // 104: edgeward.v1.Cluster.GetStatus:output_type -> edgeward.v1.NodeStatus
-	15,  // 105: edgeward.v1.Cluster.ListKeyspaces:output_type -> edgeward.v1.ListKeyspacesResponse
-	16,  // 106: edgeward.v1.Cluster.CreateKeyspace:output_type -> edgeward.v1.Keyspace
-	16,  // 107: edgeward.v1.Cluster.AlterKeyspace:output_type -> edgeward.v1.Keyspace
-	19,  // 108: edgeward.v1.Cluster.DropKeyspace:output_type -> edgeward.v1.DropKeyspaceResponse
-	50,  // 109: edgeward.v1.Cluster.ListPartitions:output_type -> edgeward.v1.ListPartitionsResponse
-	24,  // 110: edgeward.v1.Cluster.ListSigningKeys:output_type -> edgeward.v1.ListSigningKeysResponse
-	22,  // 111: edgeward.v1.Cluster.AddSigningKey:output_type -> edgeward.v1.SigningKey
-	22,  // 112: edgeward.v1.Cluster.RetireSigningKey:output_type -> edgeward.v1.SigningKey
-	27,  // 113: edgeward.v1.Cluster.RevokeToken:output_type -> edgeward.v1.RevokeTokenResponse
-	43,  // 114: edgeward.v1.Cluster.GetTopologyFile:output_type -> edgeward.v1.TopologyFile
-	43,  // 115: edgeward.v1.Cluster.ApplyTopologyFile:output_type -> edgeward.v1.TopologyFile
-	43,  // 116: edgeward.v1.Cluster.SetNodeState:output_type -> edgeward.v1.TopologyFile
-	46,  // 117: edgeward.v1.Cluster.GetReliance:output_type -> edgeward.v1.Reliance
-	48,  // 118: edgeward.v1.Cluster.Finalize:output_type -> edgeward.v1.FinalizeResponse
-	29,  // 119: edgeward.v1.Cluster.Vouch:output_type -> edgeward.v1.VouchResponse
-	31,  // 120: edgeward.v1.Cluster.AcceptTime:output_type -> edgeward.v1.AcceptTimeResponse
-	33,  // 121: edgeward.v1.Cluster.InstallCertificate:output_type -> edgeward.v1.InstallCertificateResponse
-	35,  // 122: edgeward.v1.Cluster.OpenSuccessor:output_type -> edgeward.v1.OpenSuccessorResponse
-	53,  // 123: edgeward.v1.Cluster.IdentifyCluster:output_type -> edgeward.v1.IdentifyClusterResponse
-	58,  // 124: edgeward.v1.Cluster.ExportPartition:output_type -> edgeward.v1.ExportPartitionResponse
-	60,  // 125: edgeward.v1.Cluster.ExportChanges:output_type -> edgeward.v1.ExportChangesResponse
-	62,  // 126: edgeward.v1.Cluster.KeepChanges:output_type -> edgeward.v1.KeepChangesResponse
-	66,  // 127: edgeward.v1.Cluster.TrackRestore:output_type -> edgeward.v1.TrackRestoreResponse
-	68,  // 128: edgeward.v1.Cluster.BeginEditions:output_type -> edgeward.v1.Editions
-	68,  // 129: edgeward.v1.Cluster.AdvanceEditions:output_type -> edgeward.v1.Editions
-	71,  // 130: edgeward.v1.Cluster.SealPartitions:output_type -> edgeward.v1.SealPartitionsResponse
-	73,  // 131: edgeward.v1.Cluster.ErasePartition:output_type -> edgeward.v1.ErasePartitionResponse
-	76,  // 132: edgeward.v1.Cluster.RestorePartition:output_type -> edgeward.v1.RestorePartitionResponse
-	78,  // 133: edgeward.v1.Cluster.ListRecords:output_type -> edgeward.v1.ListRecordsResponse
-	80,  // 134: edgeward.v1.Cluster.InspectPartitions:output_type -> edgeward.v1.InspectPartitionsResponse
-	82,  // 135: edgeward.v1.Cluster.FenceZone:output_type -> edgeward.v1.FenceZoneResponse
-	84,  // 136: edgeward.v1.Cluster.WriteOffPartition:output_type -> edgeward.v1.WriteOffPartitionResponse
-	86,  // 137: edgeward.v1.Cluster.RefoundDirectory:output_type -> edgeward.v1.RefoundDirectoryResponse
-	103, // [103:138] is the sub-list for method output_type
-	68,  // [68:103] is the sub-list for method input_type
+	63,  // 92: edgeward.v1.Cluster.MarkRecorder:input_type -> edgeward.v1.MarkRecorderRequest
+	67,  // 93: edgeward.v1.Cluster.TrackRestore:input_type -> edgeward.v1.TrackRestoreRequest
+	69,  // 94: edgeward.v1.Cluster.BeginEditions:input_type -> edgeward.v1.BeginEditionsRequest
+	71,  // 95: edgeward.v1.Cluster.AdvanceEditions:input_type -> edgeward.v1.AdvanceEditionsRequest
+	72,  // 96: edgeward.v1.Cluster.SealPartitions:input_type -> edgeward.v1.SealPartitionsRequest
+	74,  // 97: edgeward.v1.Cluster.ErasePartition:input_type -> edgeward.v1.ErasePartitionRequest
+	76,  // 98: edgeward.v1.Cluster.RestorePartition:input_type -> edgeward.v1.RestorePartitionRequest
+	79,  // 99: edgeward.v1.Cluster.ListRecords:input_type -> edgeward.v1.ListRecordsRequest
+	81,  // 100: edgeward.v1.Cluster.InspectPartitions:input_type -> edgeward.v1.InspectPartitionsRequest
+	83,  // 101: edgeward.v1.Cluster.FenceZone:input_type -> edgeward.v1.FenceZoneRequest
+	85,  // 102: edgeward.v1.Cluster.WriteOffPartition:input_type -> edgeward.v1.WriteOffPartitionRequest
+	87,  // 103: edgeward.v1.Cluster.RefoundDirectory:input_type -> edgeward.v1.RefoundDirectoryRequest
+	13,  // 104: edgeward.v1.Cluster.GetTopology:output_type -> edgeward.v1.Topology
+	37,  // 105: edgeward.v1.Cluster.GetStatus:output_type -> edgeward.v1.NodeStatus
+	15,  // 106: edgeward.v1.Cluster.ListKeyspaces:output_type -> edgeward.v1.ListKeyspacesResponse
+	16,  // 107: edgeward.v1.Cluster.CreateKeyspace:output_type -> edgeward.v1.Keyspace
+	16,  // 108: edgeward.v1.Cluster.AlterKeyspace:output_type -> edgeward.v1.Keyspace
+	19,  // 109: edgeward.v1.Cluster.DropKeyspace:output_type -> edgeward.v1.DropKeyspaceResponse
+	50,  // 110: edgeward.v1.Cluster.ListPartitions:output_type -> edgeward.v1.ListPartitionsResponse
+	24,  // 111: edgeward.v1.Cluster.ListSigningKeys:output_type -> edgeward.v1.ListSigningKeysResponse
+	22,  // 112: edgeward.v1.Cluster.AddSigningKey:output_type -> edgeward.v1.SigningKey
+	22,  // 113: edgeward.v1.Cluster.RetireSigningKey:output_type -> edgeward.v1.SigningKey
+	27,  // 114: edgeward.v1.Cluster.RevokeToken:output_type -> edgeward.v1.RevokeTokenResponse
+	43,  // 115: edgeward.v1.Cluster.GetTopologyFile:output_type -> edgeward.v1.TopologyFile
+	43,  // 116: edgeward.v1.Cluster.ApplyTopologyFile:output_type -> edgeward.v1.TopologyFile
+	43,  // 117: edgeward.v1.Cluster.SetNodeState:output_type -> edgeward.v1.TopologyFile
+	46,  // 118: edgeward.v1.Cluster.GetReliance:output_type -> edgeward.v1.Reliance
+	48,  // 119: edgeward.v1.Cluster.Finalize:output_type -> edgeward.v1.FinalizeResponse
+	29,  // 120: edgeward.v1.Cluster.Vouch:output_type -> edgeward.v1.VouchResponse
+	31,  // 121: edgeward.v1.Cluster.AcceptTime:output_type -> edgeward.v1.AcceptTimeResponse
+	33,  // 122: edgeward.v1.Cluster.InstallCertificate:output_type -> edgeward.v1.InstallCertificateResponse
+	35,  // 123: edgeward.v1.Cluster.OpenSuccessor:output_type -> edgeward.v1.OpenSuccessorResponse
+	53,  // 124: edgeward.v1.Cluster.IdentifyCluster:output_type -> edgeward.v1.IdentifyClusterResponse
+	58,  // 125: edgeward.v1.Cluster.ExportPartition:output_type -> edgeward.v1.ExportPartitionResponse
+	60,  // 126: edgeward.v1.Cluster.ExportChanges:output_type -> edgeward.v1.ExportChangesResponse
+	62,  // 127: edgeward.v1.Cluster.KeepChanges:output_type -> edgeward.v1.KeepChangesResponse
+	64,  // 128: edgeward.v1.Cluster.MarkRecorder:output_type -> edgeward.v1.MarkRecorderResponse
+	68,  // 129: edgeward.v1.Cluster.TrackRestore:output_type -> edgeward.v1.TrackRestoreResponse
+	70,  // 130: edgeward.v1.Cluster.BeginEditions:output_type -> edgeward.v1.Editions
+	70,  // 131: edgeward.v1.Cluster.AdvanceEditions:output_type -> edgeward.v1.Editions
+	73,  // 132: edgeward.v1.Cluster.SealPartitions:output_type -> edgeward.v1.SealPartitionsResponse
+	75,  // 133: edgeward.v1.Cluster.ErasePartition:output_type -> edgeward.v1.ErasePartitionResponse
+	78,  // 134: edgeward.v1.Cluster.RestorePartition:output_type -> edgeward.v1.RestorePartitionResponse
+	80,  // 135: edgeward.v1.Cluster.ListRecords:output_type -> edgeward.v1.ListRecordsResponse
+	82,  // 136: edgeward.v1.Cluster.InspectPartitions:output_type -> edgeward.v1.InspectPartitionsResponse
+	84,  // 137: edgeward.v1.Cluster.FenceZone:output_type -> edgeward.v1.FenceZoneResponse
+	86,  // 138: edgeward.v1.Cluster.WriteOffPartition:output_type -> edgeward.v1.WriteOffPartitionResponse
+	88,  // 139: edgeward.v1.Cluster.RefoundDirectory:output_type -> edgeward.v1.RefoundDirectoryResponse
+	104, // [104:140] is the sub-list for method output_type
+	68,  // [68:104] is the sub-list for method input_type
 	68,  // [68:68] is the sub-list for extension type_name
 	68,  // [68:68] is the sub-list for extension extendee
 	0,   // [0:68] is the sub-list for field type_name
@@ -8431,18 +8571,18 @@ func file_edgeward_v1_cluster_proto_init() {
 	file_edgeward_v1_cluster_proto_msgTypes[38].OneofWrappers = []any{}
 	file_edgeward_v1_cluster_proto_msgTypes[42].OneofWrappers = []any{}
 	file_edgeward_v1_cluster_proto_msgTypes[46].OneofWrappers = []any{}
-	file_edgeward_v1_cluster_proto_msgTypes[52].OneofWrappers = []any{}
-	file_edgeward_v1_cluster_proto_msgTypes[53].OneofWrappers = []any{}
-	file_edgeward_v1_cluster_proto_msgTypes[66].OneofWrappers = []any{}
-	file_edgeward_v1_cluster_proto_msgTypes[84].OneofWrappers = []any{}
-	file_edgeward_v1_cluster_proto_msgTypes[91].OneofWrappers = []any{}
+	file_edgeward_v1_cluster_proto_msgTypes[54].OneofWrappers = []any{}
+	file_edgeward_v1_cluster_proto_msgTypes[55].OneofWrappers = []any{}
+	file_edgeward_v1_cluster_proto_msgTypes[68].OneofWrappers = []any{}
+	file_edgeward_v1_cluster_proto_msgTypes[86].OneofWrappers = []any{}
+	file_edgeward_v1_cluster_proto_msgTypes[93].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_edgeward_v1_cluster_proto_rawDesc), len(file_edgeward_v1_cluster_proto_rawDesc)),
 			NumEnums:      12,
-			NumMessages:   98,
+			NumMessages:   100,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -47,6 +47,7 @@ const (
 	Cluster_ExportPartition_FullMethodName    = "/edgeward.v1.Cluster/ExportPartition"
 	Cluster_ExportChanges_FullMethodName      = "/edgeward.v1.Cluster/ExportChanges"
 	Cluster_KeepChanges_FullMethodName        = "/edgeward.v1.Cluster/KeepChanges"
+	Cluster_MarkRecorder_FullMethodName       = "/edgeward.v1.Cluster/MarkRecorder"
 	Cluster_TrackRestore_FullMethodName       = "/edgeward.v1.Cluster/TrackRestore"
 	Cluster_BeginEditions_FullMethodName      = "/edgeward.v1.Cluster/BeginEditions"
 	Cluster_AdvanceEditions_FullMethodName    = "/edgeward.v1.Cluster/AdvanceEditions"
@@ -122,6 +123,8 @@ type ClusterClient interface {
 	ExportChanges(ctx context.Context, in *ExportChangesRequest, opts ...grpc.CallOption) (*ExportChangesResponse, error)
 	// Has the partitions that are created for a while keep their changes from the first on.
 	KeepChanges(ctx context.Context, in *KeepChangesRequest, opts ...grpc.CallOption) (*KeepChangesResponse, error)
+	// Says whether a continuous backup lacks a backup to go on from. Below level 5 it does nothing.
+	MarkRecorder(ctx context.Context, in *MarkRecorderRequest, opts ...grpc.CallOption) (*MarkRecorderResponse, error)
 	// Has a keyspace's unused names begin above the versions that a lost directory knew. It needs level 3.
 	TrackRestore(ctx context.Context, in *TrackRestoreRequest, opts ...grpc.CallOption) (*TrackRestoreResponse, error)
 	// Adds the hidden editions that a whole restore fills, or finds them again. It needs level 4.
@@ -398,6 +401,16 @@ func (c *clusterClient) KeepChanges(ctx context.Context, in *KeepChangesRequest,
 	return out, nil
 }
 
+func (c *clusterClient) MarkRecorder(ctx context.Context, in *MarkRecorderRequest, opts ...grpc.CallOption) (*MarkRecorderResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(MarkRecorderResponse)
+	err := c.cc.Invoke(ctx, Cluster_MarkRecorder_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *clusterClient) TrackRestore(ctx context.Context, in *TrackRestoreRequest, opts ...grpc.CallOption) (*TrackRestoreResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(TrackRestoreResponse)
@@ -570,6 +583,8 @@ type ClusterServer interface {
 	ExportChanges(context.Context, *ExportChangesRequest) (*ExportChangesResponse, error)
 	// Has the partitions that are created for a while keep their changes from the first on.
 	KeepChanges(context.Context, *KeepChangesRequest) (*KeepChangesResponse, error)
+	// Says whether a continuous backup lacks a backup to go on from. Below level 5 it does nothing.
+	MarkRecorder(context.Context, *MarkRecorderRequest) (*MarkRecorderResponse, error)
 	// Has a keyspace's unused names begin above the versions that a lost directory knew. It needs level 3.
 	TrackRestore(context.Context, *TrackRestoreRequest) (*TrackRestoreResponse, error)
 	// Adds the hidden editions that a whole restore fills, or finds them again. It needs level 4.
@@ -677,6 +692,9 @@ func (UnimplementedClusterServer) ExportChanges(context.Context, *ExportChangesR
 }
 func (UnimplementedClusterServer) KeepChanges(context.Context, *KeepChangesRequest) (*KeepChangesResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method KeepChanges not implemented")
+}
+func (UnimplementedClusterServer) MarkRecorder(context.Context, *MarkRecorderRequest) (*MarkRecorderResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method MarkRecorder not implemented")
 }
 func (UnimplementedClusterServer) TrackRestore(context.Context, *TrackRestoreRequest) (*TrackRestoreResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method TrackRestore not implemented")
@@ -1164,6 +1182,24 @@ func _Cluster_KeepChanges_Handler(srv interface{}, ctx context.Context, dec func
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Cluster_MarkRecorder_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(MarkRecorderRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ClusterServer).MarkRecorder(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Cluster_MarkRecorder_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ClusterServer).MarkRecorder(ctx, req.(*MarkRecorderRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Cluster_TrackRestore_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(TrackRestoreRequest)
 	if err := dec(in); err != nil {
@@ -1464,6 +1500,10 @@ var Cluster_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "KeepChanges",
 			Handler:    _Cluster_KeepChanges_Handler,
+		},
+		{
+			MethodName: "MarkRecorder",
+			Handler:    _Cluster_MarkRecorder_Handler,
 		},
 		{
 			MethodName: "TrackRestore",

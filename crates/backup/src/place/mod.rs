@@ -159,9 +159,34 @@ impl Place {
             for file in files {
                 self.ask(0, async || found(self.store.delete(&file.location).await)).await?;
             }
+            if self.bucket.is_none() {
+                self.clear_unfinished()?;
+            }
             anyhow::Ok(())
         };
         clear.await.with_context(|| format!("cannot delete {self}"))
+    }
+
+    /// The library writes each file as `NAME#1` first, and its listings hide those that a killed writer has left.
+    fn clear_unfinished(&self) -> std::io::Result<()> {
+        let folder = format!("/{}", self.path);
+        let entries = match fs::read_dir(&folder) {
+            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(()),
+            entries => entries?.collect::<Result<Vec<_>, _>>()?,
+        };
+        let is_unfinished = |it: &&fs::DirEntry| it.file_name().as_encoded_bytes().contains(&b'#');
+        entries.iter().filter(is_unfinished).try_for_each(|it| fs::remove_file(it.path()))?;
+        match fs::remove_dir(folder) {
+            Err(error) if error.kind() == ErrorKind::DirectoryNotEmpty => Ok(()),
+            removed => removed,
+        }
+    }
+
+    /// It may be gone already.
+    pub(crate) async fn delete(&self, file: &str) -> Result<()> {
+        let path = self.child(file).path;
+        let deleted = self.ask(0, async || found(self.store.delete(&path).await)).await;
+        deleted.map(drop).with_context(|| format!("cannot delete {self}/{file}"))
     }
 
     pub(crate) fn child(&self, name: &str) -> Self {

@@ -231,7 +231,7 @@ impl Past {
         let mut entries = Vec::new();
         let all = target.partitions.is_empty().then(Bytes::new);
         for prefix in target.partitions.iter().cloned().chain(all) {
-            let (found, unread) = admin.partitions(edition, prefix).await?;
+            let (found, unread) = admin.partitions_heard(edition, prefix).await?.into_parts();
             entries.extend(found.into_iter().filter(|it| target.wants(&it.partition)));
             let unread = unread.iter().map(|it| format!("{} cannot be read", self.name_of(it)));
             self.doubts.extend(Vec::from_iter(unread));

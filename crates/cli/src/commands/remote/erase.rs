@@ -41,7 +41,7 @@ impl Run for Args {
             edgeward_backup::erase(&admin, (keyspace, &names), &roots, self.once.id()).await?;
         if let Some(first) = foreign.first() {
             eprintln!(
-                "warning: {} backups, such as {first}, are of another cluster, and can still be restored whole",
+                "warning: {} backups are or may be of another cluster, and can still be restored whole, such as: {first}",
                 foreign.len()
             );
         }
@@ -53,6 +53,6 @@ impl Run for Args {
             }
             false => output.line(format!("Erased {count} partitions of {keyspace}."))?,
         }
-        Ok(true)
+        Ok(foreign.is_empty())
     }
 }

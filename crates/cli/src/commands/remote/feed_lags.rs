@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use edgeward_backup::TRAIL_GROUP;
+use edgeward_client::api::Keyspace;
 use edgeward_client::{Client, Reason};
 use futures_util::future::join_all;
 use tokio::time::timeout;
@@ -32,5 +33,11 @@ pub(super) async fn feed_lags(client: &Client, patience: Duration) -> Vec<(Strin
             Err(_) => (format!("{who} may be behind: a node is silent."), false),
         })
     };
-    join_all(groups.map(describe)).await.into_iter().flatten().collect()
+    let lacking = keyspaces.iter().flat_map(|Keyspace { name, feed, .. }| {
+        feed.iter().flat_map(|it| &it.groups_without_backup).map(move |group| {
+            let what = "has yet to take the backup that it needs: see its recorder's log";
+            (format!("The continuous backup of {name}, {group}, {what}."), true)
+        })
+    });
+    join_all(groups.map(describe)).await.into_iter().flatten().chain(lacking).collect()
 }

@@ -6,7 +6,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use anyhow::Result;
-use edgeward_backup::{Backup, Place, Recorder};
+use edgeward_backup::{Backup, Kept, Place, Recorder};
 use futures_util::future::join_all;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::gauge::Gauge;
@@ -29,7 +29,7 @@ pub(super) struct Follow {
     /// Where their backups are: a folder, or s3://BUCKET/PREFIX with the usual AWS_* variables
     #[arg(long, value_name = "LOCATION")]
     to: String,
-    /// For how long to keep changes. Those since the newest complete backup are always kept
+    /// For how long to keep changes. Those since the last complete backup before that are kept too
     #[arg(long, value_name = "DURATION", default_value = "48h", value_parser = humantime::parse_duration)]
     keep: Duration,
     /// Where to serve /metrics, for the alerts
@@ -94,16 +94,15 @@ impl Follow {
         };
         let keep_up = async {
             loop {
-                let next_edition = recorder.next_edition();
                 let kept = async { (turn.lock().await, recorder.keep_up(self.keep).await).1 };
                 match kept.await {
-                    Ok((taken, deleted)) => {
+                    Ok(Kept { taken, deleted }) => {
                         taken.iter().for_each(|Backup { place, .. }| eprintln!("Took {place}"));
                         deleted.iter().for_each(|place| eprintln!("Deleted {place}"));
                     }
                     Err(error) => job.fail("back up or prune", &error),
                 }
-                timeout(KEEP_UP_EVERY, next_edition).await.ok();
+                timeout(KEEP_UP_EVERY, recorder.next_break()).await.ok();
             }
         };
         tokio::select! {

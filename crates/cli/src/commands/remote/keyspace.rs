@@ -137,7 +137,7 @@ fn parse_home(text: &str) -> Result<Home, &'static str> {
 
 async fn drop_keyspace(admin: &Admin, name: &str, is_confirmed: bool) -> Result<()> {
     if !is_confirmed {
-        let count = admin.partitions(name, Default::default()).await?.0.len();
+        let count = admin.partitions_heard(name, Default::default()).await?.into_parts().0.len();
         bail!(
             "this deletes keyspace {name} and its {count} partitions, for good. To go on, add --confirm {name}"
         );
@@ -172,7 +172,7 @@ impl Run for Ls {
             without_unwritten: true,
             ..Default::default()
         };
-        let (entries, unread) = admin.partitions_with(request).await?;
+        let (entries, unread) = admin.partitions_with(request).await?.into_parts();
         for name in &unread {
             eprintln!(
                 "warning: {} cannot be read, so the names that it lists are left out",
@@ -196,7 +196,7 @@ impl Run for Ls {
 
 /// It tells of editions only if there is one besides those that serve, and of feeds only if there is one.
 fn table(keyspaces: &[Keyspace]) -> String {
-    let has_editions = keyspaces.iter().any(|it| it.state() != State::Published);
+    let has_editions = keyspaces.iter().any(|it| it.state() != State::Published || it.dropping);
     let last = |column: &str| if has_editions { format!("\t{column}\n") } else { "\n".into() };
     let has_feeds = keyspaces.iter().any(|it| it.feed.is_some());
     let feed = |column: &str| if has_feeds { format!("\t{column}") } else { String::new() };
@@ -209,6 +209,7 @@ fn table(keyspaces: &[Keyspace]) -> String {
         let kept = humantime::format_duration(Duration::from_millis(*result_ttl_ms));
         let zones = if zones.is_empty() { "any".into() } else { zones.join(", ") };
         let state = match it.state() {
+            _ if it.dropping => "being dropped".into(),
             State::Published => format!("serving, as {edition}"),
             State::Sealing => format!("{edition} is being sealed: finish its restore"),
             State::Replaced => "replaced, and kept until it is dropped".into(),

@@ -5,8 +5,8 @@ use std::fs::File;
 use std::io::{self, BufReader, BufWriter, Read, Seek};
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, bail};
-use edgeward_backup::Copied;
+use anyhow::{Context, Result};
+use edgeward_backup::{Copied, Names};
 use edgeward_client::text;
 use serde_json::json;
 use tempfile::NamedTempFile;
@@ -50,18 +50,10 @@ impl Run for Export {
     async fn run(self, options: &Options, output: &mut Output) -> Result<bool> {
         let Self { keyspace, prefix, partition, to, pacing } = self;
         let admin = pacing.connect(options).await?;
-        let mut names: Vec<_> = partition.into_iter().map(bytes).collect();
-        if names.is_empty() {
-            let prefix = bytes(prefix.unwrap_or_default());
-            let (entries, unread) = admin.partitions(&keyspace, prefix).await?;
-            if let Some(name) = unread.first() {
-                bail!(
-                    "cannot read {}, which lists the names that its zone has issued",
-                    name.escape_ascii()
-                );
-            }
-            names = entries.into_iter().map(|entry| entry.partition).collect();
-        }
+        let names = match partition.is_empty() {
+            true => Names::Beginning(bytes(prefix.unwrap_or_default())),
+            false => Names::Exactly(partition.into_iter().map(bytes).collect()),
+        };
         let Some(path) = to else {
             let mut out = BufWriter::new(io::stdout());
             let is_closed = |error: &anyhow::Error| {
@@ -69,7 +61,7 @@ impl Run for Export {
                     .downcast_ref::<io::Error>()
                     .is_some_and(|it| it.kind() == io::ErrorKind::BrokenPipe)
             };
-            return match edgeward_backup::export(&admin, &keyspace, &names, &mut out).await {
+            return match edgeward_backup::export(&admin, &keyspace, names, &mut out).await {
                 Err(error) if is_closed(&error) => Err(Closed.into()),
                 exported => exported.map(|_| true),
             };
@@ -78,7 +70,7 @@ impl Run for Export {
         let cannot_write = || format!("cannot write {}", path.display());
         let file = NamedTempFile::new_in(folder).with_context(cannot_write)?;
         let copied =
-            edgeward_backup::export(&admin, &keyspace, &names, &mut BufWriter::new(&file)).await?;
+            edgeward_backup::export(&admin, &keyspace, names, &mut BufWriter::new(&file)).await?;
         drop(admin);
         file.as_file().sync_all().with_context(cannot_write)?;
         file.persist(&path).with_context(cannot_write)?;

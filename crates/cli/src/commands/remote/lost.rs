@@ -84,7 +84,7 @@ impl Run for Args {
             backups.push(salvage);
         }
         let admin = pacing.connect(options).await?;
-        let edition = &admin.edition(keyspace).await?;
+        let edition = &admin.last_known_edition(keyspace).await?;
         let (with_rolled, mut holdings) =
             (OnceCell::new(), Holdings::read(&admin, edition, &backups).await?);
         let mut survey = edgeward_backup::survey(&admin, edition, zone, &holdings).await?;

@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::time::{Duration, SystemTime, UNIX_EPOCH};
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use axum::Router;
@@ -97,13 +97,16 @@ impl Schedule {
     async fn step(&self, group: &[&Job], root: &Place, options: &Options) -> Result<Duration> {
         let admin = self.pacing.connect_quietly(options).await?;
         let (cluster_id, mut all) = (admin.cluster_id(&group[0].keyspace).await?, Vec::new());
+        let (asked_ms, asked_at) = (admin.now_ms(&group[0].keyspace).await?, Instant::now());
+        let now_ms = || asked_ms + asked_at.elapsed().as_millis() as u64;
         for job in group {
-            all.push(Series::open(root, &cluster_id, &job.keyspace).await?);
+            all.push(Series::open(root, (&cluster_id, &job.keyspace), now_ms()).await?);
         }
         let note =
             |all: &[Series]| group.iter().zip(all).for_each(|(job, series)| job.note(series));
-        let wait =
-            |all: &[Series]| all.iter().map(|it| self.time_to_next(it)).min().unwrap_or_default();
+        let wait = |all: &[Series]| {
+            all.iter().map(|it| self.time_to_next(it, now_ms())).min().unwrap_or_default()
+        };
         note(&all);
         // Backups that were taken apart only stand in for a cut. They neither put it off nor displace one.
         let is_apart = group[0].has_failed.get() && self.keyspaces.len() > 1;
@@ -123,10 +126,9 @@ impl Schedule {
         Ok(if is_apart { wait(&all).min(RETRY_AFTER) } else { wait(&all) })
     }
 
-    fn time_to_next(&self, series: &Series) -> Duration {
-        let newest = UNIX_EPOCH + Duration::from_millis(series.newest_ms().unwrap_or(0));
-        let age = SystemTime::now().duration_since(newest).unwrap_or_default();
-        self.every.saturating_sub(age)
+    fn time_to_next(&self, series: &Series, now_ms: u64) -> Duration {
+        let age_ms = now_ms.saturating_sub(series.newest_ms().unwrap_or(0));
+        self.every.saturating_sub(Duration::from_millis(age_ms))
     }
 
     fn register(&self, keyspace: &str, registry: &mut Registry) -> Job {

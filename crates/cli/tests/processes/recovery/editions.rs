@@ -26,7 +26,7 @@ async fn begin(client: &Client, mark: u64, names: &[&str]) -> anyhow::Result<Edi
     Editions::begin(&admin(client), mark, &Vec::from_iter(names.iter().map(keyspace))).await
 }
 
-fn part(edition: &str, name: &str, gold: &str) -> RestorePartitionRequest {
+pub(super) fn part(edition: &str, name: &str, gold: &str) -> RestorePartitionRequest {
     let item = Item { key: "gold".into(), value: gold.to_owned().into(), ..Item::default() };
     RestorePartitionRequest {
         keyspace: edition.into(),
@@ -41,13 +41,13 @@ fn part(edition: &str, name: &str, gold: &str) -> RestorePartitionRequest {
     }
 }
 
-async fn load(client: &Client, part: RestorePartitionRequest) {
+pub(super) async fn load(client: &Client, part: RestorePartitionRequest) {
     client.cluster(None).await.unwrap().restore_partition(part).await.unwrap();
 }
 
 async fn advance(client: &Client, editions: &Editions, step: Step) -> Result<(), Error> {
     let request =
-        AdvanceEditionsRequest { number: editions.number, step: step.into(), highest_version: 0 };
+        AdvanceEditionsRequest { number: editions.number, step: step.into(), ..Default::default() };
     Ok(client.cluster(None).await?.advance_editions(request).await.map(drop)?)
 }
 

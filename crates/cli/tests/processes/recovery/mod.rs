@@ -24,6 +24,7 @@ mod lost_disks;
 mod lost_editions;
 mod lost_matches;
 mod outages;
+mod overtaken;
 mod premises;
 mod recorders;
 mod repeats;
@@ -32,6 +33,7 @@ mod rewind;
 mod salvages;
 mod schedule;
 mod timers;
+mod upkeep;
 mod whole;
 
 use std::io;

@@ -155,6 +155,8 @@ pub(super) fn describe(catalog: &Catalog, edition: &str) -> api::Keyspace {
             groups: feed.groups.keys().cloned().collect(),
             old_values: feed.has_old_values,
             budget_bytes: feed.budget_bytes,
+            groups_without_backup: super::recorders::groups_without_backup(catalog, edition),
         }),
+        dropping: catalog.is_closed(edition),
     }
 }

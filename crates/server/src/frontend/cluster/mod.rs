@@ -15,6 +15,7 @@ mod membership;
 mod own_host;
 mod page_tokens;
 mod purging;
+mod recorders;
 mod recovery;
 mod refounding;
 mod refusing;
@@ -270,6 +271,14 @@ impl Cluster for Service {
         request: Request<api::KeepChangesRequest>,
     ) -> Answer<api::KeepChangesResponse> {
         Ok(Response::new(Recovery::of(&request)?.keep_changes(request.into_inner()).await?))
+    }
+
+    async fn mark_recorder(
+        &self,
+        request: Request<api::MarkRecorderRequest>,
+    ) -> Answer<api::MarkRecorderResponse> {
+        let (caller, timeout) = (Caller::of(&request)?, timeout(&request));
+        Ok(Response::new(recorders::mark(&caller, timeout, request.get_ref()).await?))
     }
 
     async fn track_restore(
