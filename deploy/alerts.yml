@@ -9,6 +9,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} does not answer"
           description: "Start it again. Its partitions carry on without it, with less to spare."
+      - alert: EdgewardNodeLongDown
+        expr: up{job="edgeward"} == 0
+        for: 1h
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} has been down for an hour"
+          description: "After a power cut, nodes in other zones would wait for it. Start it, or drain and remove it."
       - alert: EdgewardNodeNotReady
         expr: edgeward_ready == 0
         for: 5m

@@ -42,7 +42,7 @@ Older entries use older words. [The usual names](usual-names.md) lists what each
 - [One promise for a cohort](one-promise.md): it lost. Where a failover's time goes, and what shorter turns would gain.
 - [The slow moves](slow-moves.md): a fresh hint that was taken for a stale one, and two needless syncs.
 - [Routing](routing.md): the node that was asked stays in charge of a request.
-- [Keepers that are gone](gone-keepers.md): a host that was dead before a power cut stopped nodes in every other zone.
+- [Keepers that are gone](gone-keepers.md): a host that was dead before a power cut stopped nodes in every other zone. The relief was taken out again.
 - [One restart rule](one-restart-rule.md): a standing for each run in place of surveys, timers and setting old disks aside.
 - [A mark for each node](keepers.md): what the record outside a zone holds, weighed against a slot for each partition, and what it costs a move.
 - [The promises that had been narrowed](promises-restored.md): what became of each exception.

@@ -1,5 +1,7 @@
 # Keepers that are gone
 
+**This rule was taken out again,** since [it lost confirmed writes](bugs/a-keeper-that-was-excused.md). Its records are read and ignored.
+
 ## The problem
 
 After a power cut, a node that has no witness [waits for all its keepers](bugs/outvoted-keepers.md). A fleet always has a dead host, and each host keeps about six nodes.

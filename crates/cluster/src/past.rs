@@ -4,7 +4,6 @@ use bytes::Bytes;
 use edgeward_paxos::Member;
 use edgeward_schema::{Catalog, Facts, IncarnationRecord, Judgement, LogRecord, Mark, PeerRuns};
 use edgeward_storage::Error;
-use edgeward_topology::NodeId;
 
 use crate::watermarks::Watermarks;
 
@@ -21,7 +20,6 @@ pub struct Past {
     doubts_solos: bool,
     marks: Vec<(Member, Mark)>,
     runs: Vec<PeerRuns>,
-    gone_keepers: Vec<NodeId>,
 }
 
 impl Past {
@@ -37,7 +35,7 @@ impl Past {
             judgement,
             doubts_solos,
             runs,
-            gone_keepers,
+            gone_keepers: _,
         } = facts;
         let mut past = Self {
             boot,
@@ -48,7 +46,6 @@ impl Past {
             judgement,
             doubts_solos,
             runs,
-            gone_keepers,
             ..Self::default()
         };
         watermarks.into_iter().for_each(|watermark| past.watermarks.restore(watermark));
@@ -76,11 +73,10 @@ impl Past {
             LogRecord::DoubtsSolos(doubts) => self.doubts_solos = doubts,
             LogRecord::Mark(disk, mark) => self.marks.push((disk, mark)),
             LogRecord::Runs(news) => self.runs.extend(news),
-            LogRecord::GoneKeepers(nodes) => self.gone_keepers = nodes,
             LogRecord::Catalog(bytes) => self.catalog = bytes,
             // The last and not the greatest, so that a spell of fast clocks is not kept for good.
             LogRecord::TimeReached(unix_ms) => self.reached_ms = Some(unix_ms),
-            LogRecord::RetiredStopped(..) => {}
+            LogRecord::RetiredStopped(..) | LogRecord::GoneKeepers(_) => {}
             LogRecord::Paxos(..)
             | LogRecord::Page(..)
             | LogRecord::PageNames(..)
@@ -119,10 +115,6 @@ impl Past {
     /// See [`crate::Marks::doubts_solos`].
     pub fn doubts_solos(&self) -> bool {
         self.doubts_solos
-    }
-
-    pub(crate) fn gone_keepers(&self) -> &[NodeId] {
-        &self.gone_keepers
     }
 
     pub(crate) fn marks(&self) -> &[(Member, Mark)] {

@@ -350,8 +350,8 @@ pub fn facts(boot: u32, view: View) -> Facts {
         marks: view.marks().all(),
         judgement: view.marks().judgement(),
         doubts_solos: view.marks().doubts_solos(),
+        gone_keepers: Vec::new(),
         runs: view.runs().all(),
-        gone_keepers: view.marks().gone_keepers(),
     }
 }
 

@@ -79,6 +79,10 @@ pub enum Mistake {
     ForgivingUncleared,
     /// A disk says that it is current on the word of the neighbours that are left, although one is lost.
     ClearingBesideLoss,
+    /// A disk says that it is current everywhere, although a keeper that has yet to answer could refute that.
+    HidingUnheardKeeper,
+    /// An old disk is cleared by mates that may yet be found old themselves.
+    ClearingByDoubtfulWord,
     /// A debt counts as covered by its creditor's promise, although that is in debt itself.
     TrustingIndebtedCreditor,
     /// A debt ends as soon as a later run of the creditor has reported less, although both may be old.

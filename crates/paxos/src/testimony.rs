@@ -42,6 +42,14 @@ pub struct Sealed {
     pub(crate) unattested: Gaps,
 }
 
+impl Testimony {
+    /// Where it is current, whatever the nodes that it has yet to hear may say.
+    pub(crate) fn surely_current(&self) -> &Gaps {
+        static NOWHERE: Gaps = Gaps(None);
+        if self.current.is_empty() { &self.current } else { &NOWHERE }
+    }
+}
+
 impl Sealed {
     /// Whether it holds in `of`, where the reporter is in `group`. All but one of its mates must attest it.
     pub(crate) fn holds(&self, group: &[Member], of: &Configuration) -> bool {

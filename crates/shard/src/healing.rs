@@ -1,6 +1,6 @@
 //! When a disk that has gone back counts as current again.
 //!
-//! **The rule: every neighbour has reported as current, and all that they reported is on this disk, if only as a debt
+//! **The rule: every neighbour has reported as current beyond doubt, and all that they reported is on this disk, if only as a debt
 //! or as a name in doubt.** It then holds or owes whatever it had voted for, in any group. It waits for no partition:
 //! the slowest would cost all the others, if a neighbour's disk were lost meanwhile.
 //!

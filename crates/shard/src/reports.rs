@@ -370,6 +370,7 @@ impl Reports {
     pub(crate) fn follow_disks(&mut self, partitions: &mut Partitions, view: View) {
         let neighbours = partitions.outbox_mut().neighbours_mut();
         self.has_confirmation |= neighbours.set_standing(view.standing());
+        neighbours.set_unheard_keeper(view.marks().unheard_keeper());
         self.has_confirmation |= neighbours.set_doubts_solos(view.marks().doubts_solos());
         let disks = view.peers().incarnations();
         if std::mem::replace(&mut self.disks_checksum, disks.checksum()) != disks.checksum() {

@@ -8,22 +8,19 @@
 //! none against it, unless it is *witnessed*** by a memory that is on no volume: the seal of a run that claimed a mark, or a quorum
 //! of keepers that are for it *firsthand*, having been given one in their present runs. A run claims nothing until it has passed that
 //! test. Only on a disk that has never been current does it claim at once, and nothing is a witness for such a disk.
-//! Keepers that the disk itself has as [gone](gone) need not answer, if they stay silent for a while after the rest have.
 //!
 //! A keeper that may never have been given the mark is swapped only after half of the keepers have been, or all
 //! the rest and at least a third. So no change of keepers lets a disk pass. If a change was only called off, a sealed run may
 //! go by the marks that lapsed meanwhile, once all its keepers have answered.
 //!
 //! A run is old if its disk lacks a listed mark, or too few keepers can tell. It lists a void mark, so that neither
-//! this disk nor the history that it has left can pass at a later start. No timeout makes a run old, or
-//! ends the wait for a keeper that is not gone.
+//! this disk nor the history that it has left can pass at a later start. No timeout decides anything.
 //!
 //! Once a quorum holds the mark of a current run, every later listing is of a higher *era*. So a mark of a
 //! lower one, as a keeper that goes back may show, says nothing against the disk.
 //!
 //! A run that an operator vouches for may vote unseen by a mate. So it lists even with keepers that it cannot hear.
 
-mod gone;
 mod history;
 mod keepers;
 mod offers;
@@ -39,7 +36,6 @@ use edgeward_schema::{
 use edgeward_storage::Lsn;
 use edgeward_topology::NodeId;
 
-use gone::Gone;
 use history::History;
 pub use keepers::keepers;
 use keepers::{claiming_quorum, listing_quorum};
@@ -106,9 +102,8 @@ struct Run {
     /// Whether the cluster has had at most one other layout between that and the present one.
     is_layout_recent: bool,
     solos: Doubt,
-    gone: Gone,
-    /// Whether it claimed without a witness, and without the word of a gone keeper. Nothing that follows is a witness.
-    has_excused: bool,
+    /// The keepers of its start that have never answered it.
+    unheard: Vec<NodeId>,
 }
 
 /// What a keeper's answer says of the disk.
@@ -135,8 +130,6 @@ struct Keeper {
     asked: Option<(Keeping, Instant)>,
     /// The questions since its last answer.
     unanswered: u32,
-    /// When the first of those was put.
-    silent_since: Instant,
 }
 
 #[derive(Clone, Copy)]
@@ -192,6 +185,12 @@ impl Marks {
         self.run.is_first && !self.keepers.is_empty() && self.standing != Standing::Old
     }
 
+    /// A keeper whose answer could still show a current disk to be old. It may have more of the last run, unless that is sealed.
+    #[inline]
+    pub fn unheard_keeper(&self) -> Option<NodeId> {
+        self.run.unheard.first().copied().filter(|_| !self.is_vouched_for && !self.run.is_sealed)
+    }
+
     /// Has the log listed up to `through` at once.
     pub fn hurry(&mut self, through: Lsn) {
         if through > self.wanted {
@@ -214,7 +213,7 @@ impl Marks {
         (me, run_id): (Member, u32),
         saved: &[(Member, Mark)],
         judgement: Judgement,
-        (doubts_solos, gone): (bool, &[NodeId]),
+        doubts_solos: bool,
     ) -> Self {
         let (mut history, mut register) = (History::default(), Register::default());
         for (disk, mark) in saved.iter().copied() {
@@ -233,8 +232,7 @@ impl Marks {
                 found_catalog: None,
                 is_layout_recent: false,
                 solos: Doubt { holds: doubts_solos, logged: doubts_solos },
-                gone: Gone::new(gone),
-                has_excused: false,
+                unheard: Vec::new(),
             },
             standing: Standing::Unknown,
             is_vouched_for: false,
@@ -311,11 +309,6 @@ impl Marks {
         self.history.runs().iter().map(|run| (self.me, *run)).chain(self.register.all()).collect()
     }
 
-    /// The keepers that the disk has as gone. A checkpoint saves those too.
-    pub fn gone_keepers(&self) -> Vec<NodeId> {
-        self.run.gone.logged().to_vec()
-    }
-
     /// The keepers that a run of unknown standing is waiting for.
     pub(crate) fn awaited(&self) -> Vec<NodeId> {
         let silent = self.keepers.iter().filter(|it| it.answer.is_none() || it.unanswered > 0);
@@ -323,7 +316,7 @@ impl Marks {
     }
 
     /// Whether as many keepers have answered this run as a listing needs.
-    pub(crate) fn has_heard_keepers(&self) -> bool {
+    pub fn has_heard_keepers(&self) -> bool {
         let heard = self.keepers.iter().filter(|it| it.answer.is_some());
         heard.count() >= listing_quorum(self.keepers.len())
     }
@@ -340,10 +333,11 @@ impl Marks {
         self.run.is_layout_recent = catalog.layout_version <= found + 2;
         self.rests_until = Default::default();
         self.keepers.retain(|keeper| nodes.contains(&keeper.node));
+        self.run.unheard.retain(|node| nodes.contains(node));
         for node in nodes {
             if self.keepers.iter().all(|keeper| keeper.node != node) {
-                let (answer, asked, unanswered, silent_since) = Default::default();
-                self.keepers.push(Keeper { node, answer, asked, unanswered, silent_since });
+                self.run.unheard.extend((self.standing == Standing::Unknown).then_some(node));
+                self.keepers.push(Keeper { node, answer: None, asked: None, unanswered: 0 });
             }
         }
     }
@@ -364,13 +358,13 @@ impl Marks {
             return self.register.on_question((header, self.me.node), message, catalog, outputs);
         };
         self.rests_until = Default::default();
-        self.run.gone.on_answer(header.from.node);
         // This needs no quorum, since no later run can have made up for the loss.
         if !self.is_vouched_for
             && mark.is_some_and(|mark| self.history.has_lost_end_of_last_run(mark, self.run.id))
         {
             self.found_old(format!("it lacks what its keeper {} has on record", header.from.node));
         }
+        self.run.unheard.retain(|node| *node != header.from.node || run_id != self.run.id);
         // An old disk has an old catalog, whose keepers may have been relieved long ago.
         let knows_keepers =
             header.catalog_version <= catalog.version || self.standing != Standing::Unknown;
@@ -382,7 +376,7 @@ impl Marks {
                 if mark == Some(new) && mark != expected && !new.is_void());
             let is_firsthand = matches!(message, Keeping::HeldFirsthand { .. })
                 || has_swapped && keeper.answer.is_some_and(|it| it.from == from);
-            let is_first = keeper.answer.replace(Answer { from, mark, is_firsthand }).is_none();
+            keeper.answer = Some(Answer { from, mark, is_firsthand });
             keeper.unanswered = 0;
             if let Some(held) = mark {
                 let least = held.era.saturating_add((held.run_id != run_id).into());
@@ -390,9 +384,6 @@ impl Marks {
             }
             // Its replicas may then vote in this very turn.
             if self.standing == Standing::Unknown {
-                // A gone keeper's time runs from the last of the others, since all may have been out of reach until now.
-                let gone = self.keepers.iter_mut().filter(|it| self.run.gone.contains(it.node));
-                gone.filter(|_| is_first).for_each(|it| it.unanswered = it.unanswered.min(1));
                 self.judge();
             }
         }
@@ -426,9 +417,6 @@ impl Marks {
                 let is_answered = self.keepers.iter().any(|it| it.answer.is_some());
                 let era = if is_answered { 0 } else { self.run.era };
                 let run = Mark { era, ..Mark::void(self.run.id) };
-                self.run.has_excused = self.judgement.era > 0
-                    && !self.is_witnessed()
-                    && self.keepers.iter().any(|it| it.answer.is_none());
                 self.history.note(run);
                 outputs.log(LogRecord::Mark(self.me, run));
                 self.run.claim = Claim::LoggedAt(Lsn(last.0 + 1));
@@ -437,30 +425,21 @@ impl Marks {
             _ => {}
         }
         self.log_judgement(self.present_judgement(peers), outputs);
-        let mut refresh = REFRESH_EVERY;
-        if self.standing == Standing::Current && catalog.level >= Level::FOURTH {
-            self.run.gone.judge(&self.keepers, now, outputs);
-            if self.run.gone.has_suspect(&self.keepers) {
-                refresh = LIST_EVERY;
-            }
-        }
         for at in 0..self.keepers.len() {
             self.keepers[at].forget_if_restarted(peers);
             let question = self.question_for(&self.keepers[at], position);
             let keeper = &mut self.keepers[at];
-            if now >= keeper.due_at(question, self.wanted, refresh, peers) {
+            if now >= keeper.due_at(question, self.wanted, peers) {
                 // Only a monitored peer is reached round a bad link.
                 if keeper.unanswered > 0 {
                     peers.monitor(keeper.node, Pace::Slow, now);
-                } else {
-                    keeper.silent_since = now;
                 }
                 keeper.asked = Some((question, now));
                 keeper.unanswered = keeper.unanswered.saturating_add(1);
                 outputs.send(keeper.node, PeerMessage::Keeping(Box::new(question)));
             }
             self.rests_until.0 =
-                self.rests_until.0.min(keeper.due_at(question, self.wanted, refresh, peers));
+                self.rests_until.0.min(keeper.due_at(question, self.wanted, peers));
             if question == Keeping::Read || position < self.wanted {
                 self.rests_until.1 = position;
             }
@@ -531,16 +510,17 @@ impl Marks {
         let has_witness = self.run.is_sealed
             || self.run.claim != Claim::Unlogged
             || agreeing.count() >= claiming_quorum(self.keepers.len());
-        let mut lapsed = self.keepers.iter().filter(|it| it.has_lapsed_mark());
-        (!self.run.hears_firsthand
-            || has_witness && self.judgement.era > 0 && !self.run.has_excused)
+        let has_lapsed =
+            |it: &&Keeper| it.answer.and_then(|it| it.mark).is_some_and(|it| it.has_lapsed);
+        let mut lapsed = self.keepers.iter().filter(has_lapsed);
+        (!self.run.hears_firsthand || has_witness && self.judgement.era > 0)
             && (self.run.claim != Claim::Unlogged
                 || !lapsed.any(|it| self.word(it) == Some(Word::For)))
     }
 
     fn judge(&mut self) {
         let all = self.keepers.len();
-        let needs_all = have_all_answered(&self.keepers, &self.run.gone) && !self.is_witnessed();
+        let needs_all = have_all_answered(&self.keepers) && !self.is_witnessed();
         let too_many = if needs_all { 1 } else { listing_quorum(all) };
         let may_pass = self.is_witnessed() || needs_all && self.saying(Word::Against).count() == 0;
         if may_pass && self.own_marks().count() >= claiming_quorum(all) {
@@ -561,9 +541,7 @@ impl Marks {
         match self.standing {
             Standing::Unknown => {
                 let (all, agreeing) = (self.keepers.len(), self.saying(Word::For).count());
-                (self.is_witnessed()
-                    || have_all_answered(&self.keepers, &self.run.gone)
-                    || self.judgement.era == 0)
+                (self.is_witnessed() || have_all_answered(&self.keepers) || self.judgement.era == 0)
                     && agreeing >= self.witnesses()
                     && agreeing + self.saying(Word::Blank).count() >= claiming_quorum(all)
             }
@@ -609,14 +587,8 @@ impl Marks {
     }
 }
 
-/// One that is gone is first given time to prove otherwise. A lapsed mark counts only on the word of them all.
-fn have_all_answered(keepers: &[Keeper], gone: &Gone) -> bool {
-    let is_excused = |it: &Keeper| {
-        gone.contains(it.node)
-            && it.unanswered >= NOTABLE_SILENCE
-            && !keepers.iter().any(Keeper::has_lapsed_mark)
-    };
-    keepers.iter().all(|it| it.answer.is_some() || is_excused(it))
+fn have_all_answered(keepers: &[Keeper]) -> bool {
+    keepers.iter().all(|it| it.answer.is_some())
 }
 
 fn disks(keepers: &[Keeper], peers: &Detector) -> [Option<Member>; Mark::KEEPERS] {
@@ -624,10 +596,6 @@ fn disks(keepers: &[Keeper], peers: &Detector) -> [Option<Member>; Mark::KEEPERS
 }
 
 impl Keeper {
-    fn has_lapsed_mark(&self) -> bool {
-        self.answer.and_then(|it| it.mark).is_some_and(|it| it.has_lapsed)
-    }
-
     /// It may have come back without the mark.
     fn forget_if_restarted(&mut self, peers: &Detector) {
         let has_ended = |Answer { from: (disk, run_id), .. }: &mut Answer| {
@@ -639,13 +607,7 @@ impl Keeper {
         }
     }
 
-    fn due_at(
-        &self,
-        question: Keeping,
-        wanted: Lsn,
-        refresh: Duration,
-        peers: &Detector,
-    ) -> Instant {
+    fn due_at(&self, question: Keeping, wanted: Lsn, peers: &Detector) -> Instant {
         let Some((asked, asked_at)) = self.asked else { return Instant::default() };
         let sent = if let Keeping::Swap { new, .. } = asked { Some(new) } else { None };
         let gap = match question {
@@ -664,7 +626,7 @@ impl Keeper {
                 if held.through < wanted { timeouts::ASK_AGAIN } else { LIST_EVERY }
             }
             Keeping::Swap { .. } => timeouts::ASK_AGAIN,
-            _ => refresh,
+            _ => REFRESH_EVERY,
         };
         asked_at + gap
     }

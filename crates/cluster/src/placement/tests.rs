@@ -184,10 +184,14 @@ fn knowledge(me: NodeId, givens: &[Given]) -> Knowledge {
     }
     let catalog = Catalog::founding(Topology::new(file).unwrap());
     let (position, watermarks, now): (_, _, Now) = Default::default();
-    let run = (Member::founding(me), 1);
-    let marks = Marks::new(run, &[], Default::default(), Default::default());
-    let mut known =
-        Knowledge::new(Settings::new(me), run, position, catalog, (watermarks, marks), now);
+    let mut known = Knowledge::new(
+        Settings::new(me),
+        (Member::founding(me), 1),
+        position,
+        catalog,
+        (watermarks, Marks::new((Member::founding(me), 1), &[], Default::default(), false)),
+        now,
+    );
     known.lifecycle_mut().begin_serving();
     *known.load_mut() = load(me, givens);
     if givens.iter().any(|it| matches!(it, Given::Stopping(node) if *node == me.0)) {

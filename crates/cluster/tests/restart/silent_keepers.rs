@@ -1,14 +1,14 @@
 //! One node and its keepers, any number of which go back on rebooted hosts, and any of which are silent at a start.
 //!
-//! A listing is a single step here, and a start has two: its claim, and its verdict. [`crate::marks`] takes them apart.
+//! A start and a listing are single steps here. [`crate::marks`] takes them apart.
 
 use stateright::{Model, Property};
 
 use crate::search::{catch, explore, extra};
 
-const HOLDS_RECORDED: &str = "no run becomes Current without a listed vote that a keeper has held ever since, unless that was gone, came back and is silent";
-const PASSES_HONEST: &str =
-    "a disk that never went back becomes Current once all keepers answer that are not gone";
+const HOLDS_RECORDED: &str =
+    "no run becomes Current without a listed vote that a keeper has held ever since";
+const PASSES_HONEST: &str = "a disk that never went back becomes Current once all keepers answer";
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Mistake {
@@ -17,19 +17,6 @@ enum Mistake {
     TrustingAnySeal,
     OutvotingTheLastRecord,
     WitnessingUnusedDisks,
-    IgnoringAGoneKeepersAnswer,
-    KeepingTheGoneOffTheDisk,
-    OutvotingALateAnswer,
-}
-
-/// What a disk says of a keeper.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
-enum Seen {
-    #[default]
-    Present,
-    Gone,
-    /// The disk has it as gone, and cannot know that a later one has reached it again.
-    Returned,
 }
 
 /// The votes that a disk has, or that a mark stands for, one in each bit.
@@ -42,16 +29,6 @@ struct Keeper {
     /// The listed votes of which it has had a record ever since.
     recorded: Votes,
     is_firsthand: bool,
-    /// By the node's disk, and by its snapshot.
-    seen: [Seen; 2],
-}
-
-impl Keeper {
-    fn take(&mut self, mark: Votes) {
-        let by_snapshot =
-            if self.seen[1] == Seen::Present { Seen::Present } else { Seen::Returned };
-        (self.mark, self.is_firsthand, self.seen) = (mark, true, [Seen::Present, by_snapshot]);
-    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -73,20 +50,17 @@ struct State {
 enum Action {
     /// Casts a vote, and gives its mark to these keepers, one in each bit.
     Vote(u8),
-    /// Restarts, and hears the first of these before its claim. The second are gone, and answer before its verdict.
-    Start(u8, u8),
+    /// Restarts, and hears these.
+    Start(u8),
     Reboot,
     Snapshot,
     PutBack,
     RestartKeeper(usize),
     PutBackKeeper(usize),
-    FindGone(usize),
 }
 
 struct Rule {
     keepers: usize,
-    /// How many may be gone.
-    spare: usize,
     mistake: Option<Mistake>,
 }
 
@@ -97,13 +71,10 @@ impl Rule {
         let agreeing = Vec::from_iter(answers.filter(|it| it.mark & !state.disk == 0));
         let firsthand = agreeing.iter().filter(|it| it.is_firsthand).count();
         let quorum = self.keepers / 2 + 1;
-        let excused = if makes(Mistake::IgnoringAGoneKeepersAnswer) { !0 } else { !heard };
-        let against = among(heard).filter(|at| state.keepers[*at].mark & !state.disk != 0);
-        let lacking = against.fold(self.all() & !heard, |set, at| set | 1 << at);
         agreeing.len() >= quorum
             && ((state.seal == Some(true) || firsthand >= quorum)
                 && (state.is_used[0] || makes(Mistake::WitnessingUnusedDisks))
-                || lacking & !(state.gone() & excused) == 0
+                || agreeing.len() == self.keepers
                 || makes(Mistake::TrustingAnyQuorum)
                 || makes(Mistake::TrustingOneFirsthand) && firsthand > 0
                 || makes(Mistake::TrustingAnySeal) && state.seal.is_some()
@@ -112,13 +83,6 @@ impl Rule {
 
     fn all(&self) -> u8 {
         (1 << self.keepers) - 1
-    }
-}
-
-impl State {
-    fn gone(&self) -> u8 {
-        let gone = self.keepers.iter().enumerate().filter(|(_, it)| it.seen[0] != Seen::Present);
-        gone.map(|(at, _)| 1 << at).sum()
     }
 }
 
@@ -138,12 +102,7 @@ impl Model for Rule {
         if state.is_current && state.votes < 2 + extra() {
             actions.extend((0..=self.all()).map(Action::Vote));
         }
-        if state.is_current && among(state.gone()).count() < self.spare {
-            actions.extend(among(self.all() & !state.gone()).map(Action::FindGone));
-        }
-        actions.extend((0..=self.all()).map(|heard| Action::Start(heard, 0)));
-        let late = (1..=self.all()).filter(|late| late & !state.gone() == 0);
-        actions.extend(late.map(|late| Action::Start(self.all() & !state.gone(), late)));
+        actions.extend((0..=self.all()).map(Action::Start));
         actions.extend([Action::Reboot, Action::Snapshot, Action::PutBack]);
         actions.extend((0..self.keepers).map(Action::RestartKeeper));
         actions.extend((0..self.keepers).map(Action::PutBackKeeper));
@@ -158,54 +117,38 @@ impl Model for Rule {
                 for at in among(reached) {
                     let keeper = &mut state.keepers[at];
                     keeper.recorded = state.disk & if is_listed { !0 } else { keeper.recorded };
-                    keeper.take(state.disk);
+                    (keeper.mark, keeper.is_firsthand) = (state.disk, true);
                 }
             }
-            Action::Start(early, late) => {
-                let heard = early | late;
-                let counted =
-                    if self.mistake == Some(Mistake::OutvotingALateAnswer) { early } else { heard };
-                state.is_current = self.passes(last, early) && self.passes(last, counted);
+            Action::Start(heard) => {
+                state.is_current = self.passes(last, heard);
                 let claims = state.is_current || !state.is_used[0];
                 for at in among(heard).filter(|_| claims) {
                     let keeper = &mut state.keepers[at];
                     if keeper.mark & !state.disk == 0 {
-                        keeper.take(state.disk);
+                        (keeper.mark, keeper.is_firsthand) = (state.disk, true);
                     }
                 }
                 state.seal = Some(claims || state.seal == Some(true));
                 state.is_used[0] |= state.is_current;
-                for at in among(self.all()).filter(|_| state.is_current) {
-                    let keeper = &mut state.keepers[at];
-                    // The stated limit: what only such a keeper knew is lost from here on.
-                    if heard >> at & 1 == 0 && keeper.seen[0] == Seen::Returned {
-                        keeper.recorded &= last.disk;
-                    }
-                    state.has_forgotten |= keeper.recorded & !last.disk != 0;
-                }
+                state.has_forgotten |=
+                    state.is_current && last.keepers.iter().any(|it| it.recorded & !last.disk != 0);
             }
             Action::Reboot => (state.is_current, state.seal) = (false, None),
             Action::Snapshot => {
                 (state.snapshot, state.is_used[1]) = (state.disk, state.is_used[0]);
-                state
-                    .keepers
-                    .iter_mut()
-                    .for_each(|it| (it.snapshot, it.seen[1]) = (it.mark, it.seen[0]));
+                state.keepers.iter_mut().for_each(|it| it.snapshot = it.mark);
             }
             Action::PutBack => {
                 (state.disk, state.has_gone_back) = (state.snapshot, true);
                 state.is_used[0] = state.is_used[1];
-                if self.mistake != Some(Mistake::KeepingTheGoneOffTheDisk) {
-                    state.keepers.iter_mut().for_each(|it| it.seen[0] = it.seen[1]);
-                }
                 (state.is_current, state.seal) = (false, None);
             }
             Action::RestartKeeper(at) => state.keepers[at].is_firsthand = false,
             Action::PutBackKeeper(at) => {
-                let Keeper { snapshot, seen, .. } = state.keepers[at];
-                state.keepers[at] = Keeper { mark: snapshot, snapshot, seen, ..Keeper::default() };
+                let snapshot = state.keepers[at].snapshot;
+                state.keepers[at] = Keeper { mark: snapshot, snapshot, ..Keeper::default() };
             }
-            Action::FindGone(at) => state.keepers[at].seen[0] = Seen::Gone,
         }
         state.keepers.sort();
         Some(state)
@@ -215,7 +158,7 @@ impl Model for Rule {
         vec![
             Property::<Self>::always(HOLDS_RECORDED, |_, state| !state.has_forgotten),
             Property::<Self>::always(PASSES_HONEST, |rule, state| {
-                state.has_gone_back || rule.passes(state, rule.all() & !state.gone())
+                state.has_gone_back || rule.passes(state, rule.all())
             }),
         ]
     }
@@ -223,33 +166,19 @@ impl Model for Rule {
 
 #[test]
 fn one_keeper_that_has_kept_a_listing_is_enough() {
-    (1..=6).for_each(|keepers| explore(Rule { keepers, spare: 0, mistake: None }));
-}
-
-#[test]
-fn so_it_is_beside_keepers_that_are_gone() {
-    explore(Rule { keepers: 3, spare: 1, mistake: None });
-    explore(Rule {
-        keepers: 4 + usize::from(extra()),
-        spare: 1 + usize::from(extra()),
-        mistake: None,
-    });
+    (1..=6).for_each(|keepers| explore(Rule { keepers, mistake: None }));
 }
 
 #[test]
 fn each_weaker_rule_forgets_a_listed_vote() {
     use Mistake::*;
-    let plain = [
+    for mistake in [
         TrustingAnyQuorum,
         TrustingOneFirsthand,
         TrustingAnySeal,
         OutvotingTheLastRecord,
         WitnessingUnusedDisks,
-    ];
-    let of_the_gone = [IgnoringAGoneKeepersAnswer, KeepingTheGoneOffTheDisk, OutvotingALateAnswer];
-    let cases =
-        plain.iter().flat_map(|it| [(*it, 0), (*it, 1)]).chain(of_the_gone.map(|it| (it, 1)));
-    for (mistake, spare) in cases {
-        catch(Rule { keepers: 3, spare, mistake: Some(mistake) }, mistake, HOLDS_RECORDED);
+    ] {
+        catch(Rule { keepers: 3, mistake: Some(mistake) }, mistake, HOLDS_RECORDED);
     }
 }

@@ -65,6 +65,8 @@ pub struct Neighbours {
     standing: Standing,
     /// Whether it is old, whatever its standing, where it is the only member.
     doubts_solos: bool,
+    /// A keeper that could still show it to be old.
+    unheard_keeper: Option<NodeId>,
     /// Where its zone shows it to be current. `None` once that can show nothing.
     current_by_zone: Option<Gaps>,
     /// Where an earlier run had caught up, if the disk has lost nothing since.
@@ -122,6 +124,7 @@ impl Neighbours {
             gaps_by_all,
             standing: Standing::Unknown,
             doubts_solos: false,
+            unheard_keeper: None,
             current_by_zone: Some(Gaps::default()),
             succession: Succession::default(),
             is_trusted: false,
@@ -174,8 +177,15 @@ impl Neighbours {
     pub fn set_standing(&mut self, standing: Standing) -> bool {
         if standing == Standing::Old && self.standing != standing {
             self.succession.disown();
+            let doubtful = self.current_by_zone.iter_mut().filter(|it| !it.is_empty());
+            doubtful.for_each(|it| *it = Gaps::default());
         }
         std::mem::replace(&mut self.standing, standing) != standing
+    }
+
+    /// Names a keeper whose answer could still make it old, if there is one.
+    pub fn set_unheard_keeper(&mut self, keeper: Option<NodeId>) {
+        self.unheard_keeper = keeper;
     }
 
     /// Whether the disk may have forgotten partitions that it had alone. Returns whether that is news.
@@ -306,9 +316,8 @@ impl Neighbours {
         let is_costly = |node| self.near.contains(&node) && self.has_reported(node);
         gaps.keep_better(self.zone().gaps(), is_costly);
         let mut current = self.current_by_zone.clone();
-        current
-            .iter_mut()
-            .for_each(|it| it.keep_better(self.zone().gaps_by(|it| &it.current), is_costly));
+        let by_zone = || self.zone().gaps_by(self.clearance().word());
+        current.iter_mut().for_each(|it| it.keep_better(by_zone(), is_costly));
         if self.asks_everybody {
             let silent = self.zone().silent();
             let by_all = Gaps::of(self.freshness().stale(&silent).into_iter().chain(silent));

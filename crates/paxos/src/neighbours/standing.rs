@@ -3,11 +3,15 @@
 //! Reports are enough while at most f_d disks of a group are old. More than that can agree with each other.
 //! **So a replica also has to be *cleared*: by its node's [`Standing`], or by enough members that are
 //! *current*.** A member is current if it holds every vote that it had cast when it was last listed.
+//!
+//! A late keeper or neighbour can still show a current disk to be old, so its word names them as gaps.
+//! **A disk that is old is cleared, and heals, only by word that has no gap.** Disks that went back together would
+//! otherwise clear each other by what they had said before they were found out.
 
 use edgeward_topology::NodeId;
 
 use super::{Moment, Neighbours, Statement};
-use crate::{Configuration, Gaps, Intents, Member, Mistake, is_majority};
+use crate::{Configuration, Gaps, Intents, Member, Mistake, Testimony, is_majority};
 
 /// What a run knows of its disk from outside its groups.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -29,11 +33,23 @@ pub struct Clearance<'a> {
 
 impl Clearance<'_> {
     /// The node is current in every group that has none of these nodes, once its debts there are paid.
-    /// One that has yet to report may still bring a watermark that shows the disk to be old.
+    /// One that has yet to report may still bring a watermark that shows the disk to be old, and a keeper a mark.
     pub fn gaps(self) -> Gaps {
+        let heard = self.heard;
+        let keeper = heard.unheard_keeper.filter(|_| !heard.makes(Mistake::HidingUnheardKeeper));
         match self.is_current() {
-            true => Gaps::of(self.heard.awaited().filter(|_| !self.heard.is_trusted)),
-            false => self.heard.current_by_zone.clone().unwrap_or_default(),
+            true => Gaps::of(heard.awaited().chain(keeper).filter(|_| !heard.is_trusted)),
+            false => heard.current_by_zone.clone().unwrap_or_default(),
+        }
+    }
+
+    /// What it goes by, of a reporter's word on where that is current.
+    pub(super) fn word(self) -> fn(&Testimony) -> &Gaps {
+        match self.heard.standing {
+            Standing::Old if !self.heard.makes(Mistake::ClearingByDoubtfulWord) => {
+                Testimony::surely_current
+            }
+            _ => |it| &it.current,
         }
     }
 
@@ -123,7 +139,7 @@ impl Clearance<'_> {
     fn is_backed<'a>(self, of: &Configuration, said: impl Fn(Member) -> &'a [Statement]) -> bool {
         let is_current = |group: &[Member]| {
             let spares = |it: &Statement| {
-                !group.iter().any(|member| it.testimony.current.contains(member.node))
+                !group.iter().any(|member| self.word()(&it.testimony).contains(member.node))
             };
             is_majority(group, |disk| said(disk).iter().any(spares))
         };

@@ -6,6 +6,7 @@
 mod batches;
 mod cohorts;
 mod harness;
+mod late_verdicts;
 mod models;
 mod old_disks;
 mod quorums;

@@ -508,15 +508,41 @@ fn with_a_keeper_long_dead(shape: [usize; 3]) -> Result<(Cluster, NodeId), Viola
 }
 
 #[test]
-fn after_a_power_cut_nobody_waits_for_a_keeper_that_was_long_dead() -> Result<(), Violation> {
-    let (mut cluster, dead) = with_a_keeper_long_dead([3, 3, 1])?;
+fn after_a_power_cut_a_long_dead_keeper_is_waited_for_until_it_starts_or_an_operator_vouches()
+-> Result<(), Violation> {
+    for is_vouched in [false, true] {
+        let (mut cluster, dead) = with_a_keeper_long_dead([3, 3, 1])?;
+        let home = cluster.zone(HOME);
+        cluster.inflict_for(Harm::PowerCut.on(cluster.all() - dead), 500);
+        cluster.wait(60_000)?;
+        assert_eq!(cluster.awaiting(dead.into()) & home, home);
+        assert!(cluster.try_put(A, 0)?.is_err());
+        if is_vouched {
+            cluster.vouch(cluster.all() - dead)?;
+        } else {
+            cluster.heal();
+        }
+        cluster.wait(10_000)?;
+        assert!(cluster.try_put(A, 0)?.is_ok());
+        cluster.heal();
+        cluster.finish()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn after_a_power_cut_nobody_waits_for_a_keeper_that_was_removed() -> Result<(), Violation> {
+    let (mut cluster, dead) = with_a_keeper_long_dead([3, 4, 1])?;
+    cluster.set_state(dead.into(), NodeState::Draining)?;
+    cluster.wait(30_000)?;
+    cluster.set_state(dead.into(), NodeState::Removed)?;
+    cluster.wait(5000)?;
     for _ in 0..2 {
         cluster.inflict_for(Harm::PowerCut.on(cluster.all() - dead), 500);
         cluster.wait(10_000)?;
         assert!(cluster.try_put(A, 0)?.is_ok());
     }
-    cluster.heal();
-    cluster.finish()
+    Ok(())
 }
 
 #[test]
@@ -534,10 +560,10 @@ fn a_keeper_that_has_come_back_is_waited_for_again() -> Result<(), Violation> {
     cluster.finish()
 }
 
-/// The disks have it as gone. It came back, and alone knows of a later run. Its links mend a little after the others'.
+/// It was dead when the disks were copied. It came back, and alone knows of a later run. Its links mend after the others'.
 #[test]
-fn a_gone_keeper_that_answers_last_is_not_outvoted() -> Result<(), Violation> {
-    for later_ms in [50, 200, 1000] {
+fn a_keeper_that_was_long_dead_and_answers_last_is_not_outvoted() -> Result<(), Violation> {
+    for later_ms in [50, 200, 1000, 12_000] {
         let (mut cluster, dead) = with_a_keeper_long_dead([3, 3, 1])?;
         let (old, home) = (cluster.all() - dead, cluster.zone(HOME));
         let backups = back_up(old, &mut cluster);
@@ -557,25 +583,30 @@ fn a_gone_keeper_that_answers_last_is_not_outvoted() -> Result<(), Violation> {
     Ok(())
 }
 
-/// A keeper that has restarted is asked at other times than the rest.
+/// Only that keeper heard of the last writes, and the disks pass by the others.
 #[test]
-fn an_idle_node_that_is_cut_off_takes_no_keeper_for_gone() -> Result<(), Violation> {
-    for idle_ms in [20_000, 30_000, 40_000] {
-        let (mut cluster, _) = start(3, None)?;
-        cluster.wait(75_000)?;
-        cluster.inflict_for(Harm::Kill.on(NodeId(8)), 100);
-        cluster.wait(idle_ms)?;
-        cluster.inflict(Harm::Cut(cluster.all() - A, Way::Both).on(A));
-        for _ in 0..60 {
-            cluster.wait(1000)?;
-            assert_eq!(cluster.node(A).expect("it runs").view().marks().gone_keepers(), []);
-        }
-        cluster.heal();
-        for _ in 0..100 {
-            cluster.wait(30)?;
-            assert_eq!(cluster.node(A).expect("it runs").view().marks().gone_keepers(), []);
-        }
-    }
+fn a_zone_that_a_late_keeper_proves_old_does_not_heal_from_itself() -> Result<(), Violation> {
+    let mut plan = Plan::calm([3, 3, 1], &[Tolerance::LOCAL]);
+    plan.settings.placement.follow = false;
+    let (mut cluster, late) = (Cluster::start(plan)?, NodeId(8));
+    let home = cluster.zone(HOME);
+    cluster.put(0)?;
+    cluster.move_to(0, A)?;
+    cluster.settle()?;
+    cluster.inflict_for(Harm::Cut(cluster.all() - home - late, Way::Both).on(home | late), 6000);
+    cluster.wait(2000)?;
+    let backups = back_up(home, &mut cluster);
+    cluster.try_put(A, 0)?.expect("its zone is enough");
+    cluster.wait(3000)?;
+    cluster.inflict_for(Harm::PowerCut.on(home), 1500);
+    cluster.inflict_for(Harm::Pause.on(late), 8000);
+    backups.into_iter().for_each(|it| cluster.put_back_from(it));
+    cluster.excuse_forks();
+    cluster.wait(7000)?;
+    assert_eq!(that_are(Standing::Current, &cluster) & home, home);
+    cluster.wait(20_000)?;
+    assert_eq!(cluster.old_nodes(), home);
+    assert!(cluster.try_put(A, 0)?.is_err());
     Ok(())
 }
 

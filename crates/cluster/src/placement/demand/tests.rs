@@ -36,7 +36,7 @@ fn knowledge(site: u16) -> Knowledge {
     });
     let me = (Member::founding(NodeId(site)), 1);
     let (position, watermarks, now): (_, _, Now) = Default::default();
-    let marks = (watermarks, Marks::new(me, &[], Default::default(), Default::default()));
+    let marks = (watermarks, Marks::new(me, &[], Default::default(), false));
     Knowledge::new(Settings::new(me.0.node), me, position, CATALOG.clone(), marks, now)
 }
 
