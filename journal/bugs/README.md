@@ -5,6 +5,12 @@ How each bug showed, what caused it, the fix, its test and its cost. [The design
 
 ## Disks
 
+- [A keeper that had been dead was excused, and it alone knew](a-keeper-that-was-excused.md)
+- [Three disks that were proved old healed from each other](old-disks-that-healed-each-other.md)
+- [A node that was down during a restore dropped the only copy](a-copy-dropped-by-a-node-that-was-down.md)
+- [A kill made a false fork for good](a-fork-that-a-kill-made.md)
+- [After a drop, no fork could be saved](forks-that-a-drop-stranded.md)
+- [`drain` and `remove` gave away forks](forks-removed-with-their-nodes.md)
 - [Zones that restarted beside a dead node refused](restarts-beside-a-dead-node.md)
 - [A forked copy was dropped when the other history ended](a-fork-that-went-with-its-name.md)
 - [A failing disk waited for a spare that did not exist](a-spare-that-did-not-exist.md)

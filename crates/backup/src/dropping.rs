@@ -14,7 +14,6 @@ use edgeward_client::api::{DropKeyspaceRequest, Keyspace};
 use tokio::time::{Instant, sleep};
 
 use crate::evidence::Inquiry;
-use crate::forks::check_unforked;
 use crate::image::{edition_number, public_name};
 use crate::lost::announce_end;
 use crate::survey::list;
@@ -53,7 +52,7 @@ pub async fn drop_keyspace(admin: &Admin, keyspace: &str, progress: impl Fn(usiz
         inquiry.names(admin, &Bytes::new()).await.context("a drop needs every node")
     };
     records(&inquiry).await?;
-    check_unforked(admin, keyspace).await?;
+    check_unforked(admin, &inquiry).await?;
     next_to_go().await?;
     let readers = async || match &found {
         Some(it) if it.state() == State::Replaced => await_readers(admin, it).await,
@@ -79,13 +78,24 @@ pub async fn drop_keyspace(admin: &Admin, keyspace: &str, progress: impl Fn(usiz
     }
     let held = records(&inquiry).await?.into_iter().map(|name| (name, u32::MAX));
     announce_end(admin, &inquiry, held.collect()).await?;
-    check_unforked(admin, keyspace).await?;
+    check_unforked(admin, &inquiry).await?;
     let mut purge = found.is_some().then(Bytes::new);
     while purge.is_some() {
         purge = step(DropKeyspaceRequest { purge, ..blank() }).await?.next_purge;
     }
     step(DropKeyspaceRequest { remove: true, ..blank() }).await?;
     Ok(())
+}
+
+/// It asks for the nodes' records and not their counts, which lag, and which a node that has just started lacks.
+async fn check_unforked(admin: &Admin, inquiry: &Inquiry) -> Result<()> {
+    let forks = inquiry.forks(admin).await.context("a drop needs every node")?;
+    let Some(name) = forks.first() else { return Ok(()) };
+    bail!(
+        "there are forked replicas in {}, such as of {}: save them first, with `edgeward forks release`",
+        inquiry.keyspace,
+        name.escape_ascii()
+    )
 }
 
 /// Its partitions keep their last changes until every group of the feed has them. It fails if one has stopped reading.

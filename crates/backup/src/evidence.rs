@@ -163,6 +163,22 @@ impl Inquiry {
     ) -> (BTreeSet<Bytes>, BTreeSet<u32>) {
         let (keyspace, registry) = (self.keyspace.clone(), registry.clone());
         let request = ListRecordsRequest { keyspace, registry, start: 0, only_forked: false };
+        self.list(admin, request).await
+    }
+
+    /// The names that any node has a fork of.
+    pub(crate) async fn forks(&self, admin: &Admin) -> Result<BTreeSet<Bytes>> {
+        let (keyspace, registry) = (self.keyspace.clone(), Bytes::new());
+        let request = ListRecordsRequest { keyspace, registry, start: 0, only_forked: true };
+        let (names, silent) = self.list(admin, request).await;
+        self.check_heard_enough(admin, &silent).map(|()| names)
+    }
+
+    async fn list(
+        &self,
+        admin: &Admin,
+        request: ListRecordsRequest,
+    ) -> (BTreeSet<Bytes>, BTreeSet<u32>) {
         let list = async |node: &mut Node| {
             let (mut names, mut next) = (Vec::new(), Some(0));
             while let Some(start) = next {

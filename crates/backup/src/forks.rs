@@ -2,18 +2,19 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use bytes::Bytes;
 use edgeward_client::api::{
     Ballot, InspectPartitionsRequest, ListRecordsRequest, Stats, is_registry,
 };
 use futures_util::{StreamExt, TryStreamExt, stream};
-use tokio::time::timeout;
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::clock::unix_ms;
 use crate::directory::SYSTEM_KEYSPACE;
 use crate::evidence::{NODES_AT_ONCE, nodes};
-use crate::format::Writer;
+use crate::format::{Manifest, Writer, name_of};
+use crate::image::public_name;
 use crate::own_copy::Source;
 use crate::survey::ANSWER_WITHIN;
 use crate::take::describe;
@@ -24,26 +25,39 @@ pub struct Forks {
     /// Its name.
     pub keyspace: String,
     /// By partition and node. `None` if the copy is damaged, or is half of a restore.
-    pub copies: BTreeMap<(Bytes, u32), Option<Remnant>>,
+    pub copies: Copies,
+}
+
+type Copies = BTreeMap<(Bytes, u32), Option<Remnant>>;
+
+/// What the nodes have said of their forks.
+#[derive(Default)]
+pub struct FoundForks {
+    /// Those that could be read.
+    pub forks: Vec<Forks>,
+    /// The nodes that did not answer, or had yet to count. They may have more.
+    pub unheard: Vec<u32>,
+    /// Why some that a node has counted could not be read.
+    pub failures: Vec<anyhow::Error>,
 }
 
 impl Forks {
-    /// Those of the nodes that answer. Changes nothing.
-    pub async fn find(admin: &Admin) -> Result<Vec<Self>> {
-        let mut found = BTreeMap::<String, BTreeMap<_, _>>::new();
+    /// Changes nothing. Forks that cannot be read hold up no others.
+    pub async fn find(admin: &Admin) -> FoundForks {
+        let (mut found, mut by_keyspace) = (FoundForks::default(), BTreeMap::<_, Copies>::new());
         for (node, stats) in all_stats(admin).await {
-            for keyspace in BTreeSet::from_iter(stats.forked.keys()) {
-                let look = async |partition: Bytes| {
-                    let source = Source { admin, keyspace, partition: &partition, node };
-                    source.inspect(None).await.map(|copy| ((partition, node), copy))
-                };
-                let copies = stream::iter(names(admin, keyspace, node).await?).map(&look);
-                let copies: Vec<_> = copies.buffered(admin.pace.parallel).try_collect().await?;
-                found.entry(keyspace.clone()).or_default().extend(copies);
+            found.unheard.extend(stats.as_ref().is_none_or(|it| it.counting).then_some(node));
+            for keyspace in BTreeSet::from_iter(stats.unwrap_or_default().forked.into_keys()) {
+                match copies(admin, &keyspace, node).await {
+                    Ok(copies) => by_keyspace.entry(keyspace).or_default().extend(copies),
+                    Err(error) => found.failures.push(
+                        error.context(format!("cannot read the forks of {keyspace} on n{node}")),
+                    ),
+                }
             }
         }
-        let all = found.into_iter().map(|(keyspace, copies)| Self { keyspace, copies });
-        Ok(all.flat_map(Self::by_generation).collect())
+        let all = by_keyspace.into_iter().map(|(keyspace, copies)| Self { keyspace, copies });
+        FoundForks { forks: all.flat_map(Self::by_generation).collect(), ..found }
     }
 
     /// A partition that was given up twice has two forks, and each has writes that the other lacks.
@@ -77,7 +91,7 @@ impl Forks {
                 newest.insert(name, copy);
             }
         }
-        let mut writer = Writer::new(root, describe(admin, keyspace).await?);
+        let mut writer = Writer::new(root, manifest(admin, keyspace).await?);
         writer.manifest.salvaged = Some("forked replicas".into());
         for (partition, copy) in newest {
             let all = copies.range((partition.clone(), 0)..=(partition.clone(), u32::MAX));
@@ -110,32 +124,48 @@ impl Forks {
     }
 }
 
-/// Fails if a node that answers has a forked replica in `keyspace`, which no backup can take once that is gone.
-pub(crate) async fn check_unforked(admin: &Admin, keyspace: &str) -> Result<()> {
-    // Nodes call a published edition by its keyspace's name.
-    let keyspace = &admin.keyspace(keyspace).await?.map_or(keyspace.into(), |it| it.name);
-    for (node, stats) in all_stats(admin).await {
-        ensure!(
-            !stats.forked.contains_key(keyspace),
-            "n{node} has forked replicas in {keyspace}: save them first, with `edgeward forks release`"
-        );
+/// The settings of an edition that has been dropped are gone, so it takes those of the built-in `local`.
+async fn manifest(admin: &Admin, edition: &str) -> Result<Manifest> {
+    if !edition.contains('@') || admin.newest_keyspace(edition).await?.is_some() {
+        return describe(admin, edition).await;
     }
-    Ok(())
+    let (like, keyspace) = (describe(admin, "local").await?, public_name(edition));
+    Ok(Manifest {
+        name: name_of(keyspace, like.started_ms, rand::random()),
+        keyspace: keyspace.into(),
+        edition: like.edition.as_ref().map(|_| edition.into()),
+        ..like
+    })
 }
 
 fn is_clients(keyspace: &str, name: &[u8]) -> bool {
     keyspace != SYSTEM_KEYSPACE && !is_registry(name)
 }
 
-/// Those of the nodes that answer.
-async fn all_stats(admin: &Admin) -> impl Iterator<Item = (u32, Stats)> {
+/// Of each node, `None` if it does not answer. One that is counting is given some time to finish.
+async fn all_stats(admin: &Admin) -> Vec<(u32, Option<Stats>)> {
     let stats = async |node| {
-        let status = timeout(ANSWER_WITHIN, admin.client.status(node)).await.ok()?.ok()?;
-        Some((node, status.stats?))
+        let deadline = Instant::now() + ANSWER_WITHIN;
+        loop {
+            let status = timeout(ANSWER_WITHIN, admin.client.status(node)).await;
+            let stats = status.ok().and_then(|it| it.ok()?.stats);
+            if stats.as_ref().is_none_or(|it| !it.counting) || Instant::now() >= deadline {
+                return (node, stats);
+            }
+            sleep(ANSWER_WITHIN / 20).await;
+        }
     };
     let all = Vec::from_iter(admin.client.topology().zones.iter().flat_map(nodes));
-    let answers = stream::iter(all).map(&stats).buffered(NODES_AT_ONCE).collect::<Vec<_>>();
-    answers.await.into_iter().flatten()
+    stream::iter(all).map(&stats).buffered(NODES_AT_ONCE).collect().await
+}
+
+async fn copies(admin: &Admin, keyspace: &str, node: u32) -> Result<Copies> {
+    let look = async |partition: Bytes| {
+        let source = Source { admin, keyspace, partition: &partition, node };
+        source.inspect(None).await.map(|copy| ((partition, node), copy))
+    };
+    let copies = stream::iter(names(admin, keyspace, node).await?).map(&look);
+    copies.buffered(admin.pace.parallel).try_collect().await
 }
 
 async fn names(admin: &Admin, keyspace: &str, node: u32) -> Result<Vec<Bytes>> {

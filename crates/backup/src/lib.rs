@@ -74,7 +74,7 @@ pub use erase::{Erased, erase};
 pub use erasures::Erasures;
 pub use evidence::{Cause, Copies, Remnant};
 pub use follow::{Recorder, TRAIL_GROUP};
-pub use forks::Forks;
+pub use forks::{Forks, FoundForks};
 pub use format::{Backup, Crossing, Fragment, Manifest};
 pub use import::{check_import, import};
 pub use lines::{Copied, Names, export};

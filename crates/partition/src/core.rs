@@ -326,7 +326,7 @@ impl Core {
             has_orphaned_head: self.content.has_orphaned_head(),
             is_damaged: self.content.is_damaged(),
             is_wrong: self.content.has(Mark::Wrong),
-            is_forked: self.replica.acceptor().is_forked(),
+            is_forked: self.replica.acceptor().is_forked() && !self.content.has(Mark::MayBeGivenUp),
             debts: self.replica.acceptor().carried_debts().collect(),
         };
         env.disk().set(Item::Row, Some(encode(&row)));

@@ -1,12 +1,13 @@
 //! What becomes of a copy whose generation was ended without it.
 //!
-//! **Behind a fence that is newer than its generation's last vouching, a copy is kept as a fork, unless it has
-//! retired or been salvaged.** A zone that was given up may have writes that no backup has, and may have confirmed
-//! more while it was cut off. A floor that names the zone as lost stands for such a fence, which may follow it.
+//! **A copy is kept as a fork if its partition was written off, or if it is behind a fence that is newer than its
+//! generation's last vouching, unless it has retired or been salvaged.** It may have writes that no backup has. That holds in any
+//! zone, since a node that was down may have had the partition before the zone that was lost.
 //!
 //! The floor must be taken at once, but the verdict may need the state's head, or a catalog that only a peer has.
-//! The copy is then forked [for now](Mark::MayBeGivenUp), and released if the verdict allows. No replica can infer
-//! that it has been saved: only the recovery that read it [says so](Mark::Salvaged).
+//! The copy is then forked [for now](Mark::MayBeGivenUp). **The disk has a fork only once the verdict is to keep it.** Until
+//! then it has the slots of an ended generation, and a start that finds such slots judges them again.
+//! No replica can infer that it has been saved: only the recovery that read it [says so](Mark::Salvaged).
 
 use edgeward_cluster::{Event, View, may_lack_catalog, timeouts};
 use edgeward_paxos::{Floor, Intents, Message, Slot};
@@ -40,9 +41,8 @@ pub(crate) fn ending<'a>(input: &'a Input, core: &Core) -> Option<&'a Floor> {
 #[cold]
 pub(crate) fn on_ending(floor: &Floor, role: &mut Role, core: &mut Core, env: &mut Env) {
     let view = env.view();
-    let names_this_zone =
-        Descriptor::of(floor).lost_with == Some(&view.topology().zone(view.zone()).name);
-    let is_in_question = names_this_zone || may_lack_catalog(view) || fence(core, view).is_some();
+    let was_lost = Descriptor::of(floor).lost_with.is_some();
+    let is_in_question = was_lost || may_lack_catalog(view) || fence(core, view).is_some();
     let is_settled = core.replica().acceptor().is_forked() || core.content().has(Mark::Salvaged);
     if !is_in_question || is_settled || !is_clients(core) {
         return;
@@ -52,20 +52,44 @@ pub(crate) fn on_ending(floor: &Floor, role: &mut Role, core: &mut Core, env: &m
     if core.log().matched() == Slot(0) {
         return;
     }
-    let verdict = if names_this_zone { Verdict::Keep } else { judge(core, env) };
-    if verdict != Verdict::Drop {
-        core.replica_mut().fork(env.outbox());
-        role.on_intents(&Intents::new(floor.clone()), core, env);
+    let verdict = if was_lost { Verdict::Keep } else { judge(core, env) };
+    match verdict {
+        Verdict::Keep => core.replica_mut().fork(env.outbox()),
+        Verdict::Unknown => fork_for_now(core),
+        Verdict::Drop => return,
+    }
+    role.on_intents(&Intents::new(floor.clone()), core, env);
+    carry_out(verdict, role, core, env);
+}
+
+/// Must come before the replay is finished, which would drop a copy that has yet to be judged.
+pub(crate) fn on_start(core: &mut Core, env: &mut Env) {
+    let has_ended = core.log().stamp().generation < core.intents().floor().ballot.generation;
+    let is_unjudged = has_ended && !core.replica().acceptor().is_forked();
+    if is_unjudged && core.log().matched() > Slot(0) && is_clients(core) {
+        fork_for_now(core);
+        core.content_mut().0.set(Mark::EndedBeforeStart, true);
+        env.wake_now();
+    }
+}
+
+/// Judges again a copy that was forked for now.
+#[inline]
+pub(crate) fn review(role: &mut Role, core: &mut Core, env: &mut Env) {
+    if core.content().has(Mark::MayBeGivenUp) {
+        let was_lost = core.descriptor().lost_with.is_some();
+        let verdict = if was_lost { Verdict::Keep } else { judge(core, env) };
+        if verdict == Verdict::Keep {
+            core.replica_mut().confirm_fork(env.outbox());
+            role.drain_outbox(core, env);
+        }
         carry_out(verdict, role, core, env);
     }
 }
 
-/// Judges again a copy that was forked for now. A restart forgets that it was, and so keeps it.
-#[inline]
-pub(crate) fn review(role: &mut Role, core: &mut Core, env: &mut Env) {
-    if core.content().has(Mark::MayBeGivenUp) {
-        carry_out(judge(core, env), role, core, env);
-    }
+fn fork_for_now(core: &mut Core) {
+    core.replica_mut().restore_fork(true);
+    core.content_mut().0.set(Mark::MayBeGivenUp, true);
 }
 
 /// A recovery has saved this copy, and is about to write the partition off.
@@ -77,9 +101,12 @@ pub(crate) fn on_salvaged(core: &mut Core, env: &mut Env) {
 fn judge(core: &mut Core, env: &mut Env) -> Verdict {
     let view = env.view();
     let fence = fence(core, view);
+    // The peer that had the newer catalog was heard by an earlier run, and this node's zone may lack it too.
+    let may_lack_fence = may_lack_catalog(view)
+        || core.content().has(Mark::EndedBeforeStart) && !view.marks().has_heard_keepers();
     let is_over =
         core.descriptor().issued_name().is_some_and(|it| it.ends_ms() <= view.surely_past_ms());
-    if is_over || fence.is_none() && !may_lack_catalog(view) {
+    if is_over || fence.is_none() && !may_lack_fence {
         return Verdict::Drop;
     }
     let has_head = residency::load_head(core, env);
@@ -88,7 +115,7 @@ fn judge(core: &mut Core, env: &mut Env) -> Verdict {
         _ if state.is_some_and(|it| it.stage() == Stage::Retired) => Verdict::Drop,
         _ if !has_head && !core.content().is_damaged() => Verdict::Unknown,
         Some(fence) if vouched(core) < fence => Verdict::Keep,
-        _ if may_lack_catalog(view) => Verdict::Unknown,
+        _ if may_lack_fence => Verdict::Unknown,
         _ => Verdict::Drop,
     }
 }

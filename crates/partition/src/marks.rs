@@ -22,6 +22,8 @@ pub(crate) enum Mark {
     Unsaved = 256,
     /// It has been seen to have a timer, which only a leader lends. A restart forgets that.
     HasTimers = 512,
+    /// An earlier run heard of its generation's end, and did not judge it.
+    EndedBeforeStart = 1024,
 }
 
 #[derive(Clone, Copy, Default)]

@@ -52,6 +52,12 @@ impl Cluster {
         say!(self, "LOST {:?}", lost.iter().map(|it| it.1.address.id()).collect::<Vec<_>>());
         meanwhile(self)?;
         while !lost.is_empty() {
+            // The operator has salvaged the survivors' copies, and tells them so.
+            for (partition, _) in &lost {
+                for node in (outside & self.well()).iter() {
+                    self.ask(node, *partition, Operation::StopRetrying).map(drop)?;
+                }
+            }
             lost.iter().try_for_each(|(partition, listing)| self.write_off(*partition, listing))?;
             lost.retain(|(partition, _)| !self.checks.replaced.versions.contains_key(partition));
             lost = self.judge_lost(outside, lost.iter().map(|(partition, _)| *partition))?;
@@ -62,10 +68,10 @@ impl Cluster {
         Ok(replaced.len())
     }
 
-    /// Takes the operator's last step, for the copies that the zone has kept of partitions that were replaced.
+    /// Takes the operator's last step, for the copies that nodes have kept of partitions that were replaced.
     pub(crate) fn release_given_up(&mut self) {
         for partition in Vec::from_iter(self.checks.replaced.versions.keys().copied()) {
-            for node in (self.zone(GONE) & self.well()).iter() {
+            for node in self.well().iter() {
                 let replica =
                     self.node(node).and_then(|it| it.replica(self.addresses[partition].id()));
                 if replica.is_some_and(|it| it.acceptor().has_outlived_its_generation()) {
@@ -239,6 +245,7 @@ impl Cluster {
                 Ok(answer) => return Ok(Some(answer)),
                 Err(Failure::Rejected(Rejection::NotRestored(Obstacle::Done))) => return Ok(None),
                 Err(it) if it.fate() != Fate::Refused && self.agenda.now() < limit => {
+                    self.release_given_up();
                     self.wait(100)?;
                 }
                 Err(it) => return Err(Violation::Stuck(format!("{}: {it}", address.id()))),

@@ -528,6 +528,9 @@ impl Cluster {
     /// Returns the number of operations that the history has.
     pub(crate) fn judge(&mut self, was_read_back: bool) -> Result<u64, Violation> {
         self.checks.answers.finish(self.agenda.now())?;
+        if was_read_back {
+            self.check_forks()?;
+        }
         self.abandon_all_attempts();
         self.checks.record_trades(&self.addresses, self.plan.partitions.len());
         Ok(self.checks.history.finish(was_read_back)? + self.checks.matches.finish()?)
@@ -573,6 +576,7 @@ impl Cluster {
                     if it.fate() != Fate::Refused
                         && (now < limit || now < limit + excuse.time(self)) =>
                 {
+                    self.release_given_up();
                     self.wait(100)?;
                 }
                 Err(failure) => {

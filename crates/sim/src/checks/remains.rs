@@ -41,6 +41,19 @@ impl Cluster {
         })
     }
 
+    /// A fork needs a cause: an operator's word for old disks, or a partition that was given up.
+    pub(crate) fn check_forks(&self) -> Result<(), Violation> {
+        let given_up = self.checks.replaced.versions.keys().map(|it| self.addresses[*it].id());
+        let given_up = Vec::from_iter(given_up);
+        let nodes = self.all().iter().filter_map(|id| Some((id, self.node(id)?)));
+        let mut forks = nodes
+            .flat_map(|(id, node)| node.replicas().map(move |it| (id, it)))
+            .filter(|(_, it)| it.acceptor().is_forked() && !given_up.contains(&it.id()));
+        forks.next().filter(|_| !self.checks.may_fork).map_or(Ok(()), |(node, replica)| {
+            Err(Violation::Stuck(format!("{node} is forked in {} with no cause", replica.id())))
+        })
+    }
+
     /// The replicas that hold data.
     fn held(&self) -> Vec<(NodeId, PartitionId)> {
         let nodes = self.all().iter().filter_map(|id| Some((id, self.node(id)?)));

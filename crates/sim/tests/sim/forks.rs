@@ -126,3 +126,37 @@ fn a_read_is_served_with_a_vouched_zone_that_has_forgotten_its_part() -> Result<
     assert_eq!(cluster.ask(NodeId(0), 0, read)?.err(), None);
     Ok(())
 }
+
+/// It hears of the end before it has the catalog, and so cannot tell at once whether it was given up.
+#[test]
+fn a_kill_leaves_no_fork_of_a_partition_that_was_only_deleted() -> Result<(), Violation> {
+    let mut kills = 0;
+    for seed in 0..20 {
+        let mut plan = Plan::calm([1, 3, 1], &[Tolerance::LOCAL]);
+        (plan.seed, plan.result_ttl_ms) = (seed, 2000);
+        let (mut cluster, away) = (Cluster::start(plan)?, NodeId(2));
+        cluster.put(0)?;
+        cluster.settle()?;
+        cluster.inflict(Harm::Kill.on(away));
+        cluster.wait(2000)?;
+        cluster.delete(0)?;
+        cluster.wait(15_000)?;
+        cluster.put(0)?;
+        cluster.add_keyspace(Tolerance { f_d: 0, f_z: 0 })?;
+        cluster.heal();
+        for _ in 0..3000 {
+            cluster.wait(1)?;
+            if forked(&cluster) == away.into() {
+                cluster.wait(5)?;
+                kills += forked(&cluster).len();
+                cluster.inflict_for(Harm::Kill.on(away), 100);
+                break;
+            }
+        }
+        cluster.wait(10_000)?;
+        assert_eq!(forked(&cluster), Nodes::default(), "{seed}");
+        cluster.finish()?;
+    }
+    assert!(kills > 0);
+    Ok(())
+}

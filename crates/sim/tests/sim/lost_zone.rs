@@ -314,3 +314,27 @@ fn nor_does_a_handoff_with_intents_in_two_other_zones() -> Result<(), Violation>
     assert!(cluster.try_put(transferee, 0)?.is_err());
     Ok(())
 }
+
+#[test]
+fn a_node_that_was_down_when_another_zone_was_given_up_keeps_its_copy() -> Result<(), Violation> {
+    let mut plan = Plan::calm([3, 3, 1], &[Tolerance::LOCAL]);
+    plan.settings.placement.follow = false;
+    let (mut cluster, away) = (Cluster::start(plan)?, NodeId(3));
+    let inside = cluster.zone(ZoneId(0));
+    cluster.put(0)?;
+    cluster.move_to(0, NodeId(4))?;
+    cluster.put(0)?;
+    cluster.settle()?;
+    cluster.inflict_for(Harm::Kill.on(away), 40_000);
+    cluster.wait(3000)?;
+    cluster.move_to(0, first(inside))?;
+    cluster.wait(3000)?;
+    cluster.inflict(Harm::Kill.on(inside));
+    cluster.wait(3000)?;
+    assert_eq!(cluster.give_up_first_zone_for(cluster.zone(ZoneId(2)), false, |_| Ok(()))?, 1);
+    assert!(cluster.node(away).is_none());
+    cluster.wait(60_000)?;
+    assert!(cluster.replica(away, 0).expect("it runs").acceptor().has_outlived_its_generation());
+    cluster.heal();
+    cluster.finish()
+}

@@ -1,13 +1,14 @@
 //! `edgeward forks`: what to do when old disks have given partitions two histories.
 
 use anyhow::Result;
-use edgeward_backup::{Forks, Place};
+use edgeward_backup::{Forks, FoundForks, Place};
 use serde_json::json;
 
 use super::Run;
 use super::backup::show;
 use super::output::{Output, printable};
 use super::pacing::Pacing;
+use super::status::names;
 use crate::connection::Options;
 
 #[derive(clap::Args)]
@@ -40,9 +41,10 @@ impl Run for Args {
     async fn run(self, options: &Options, output: &mut Output) -> Result<bool> {
         let (Action::List(pacing) | Action::Release { pacing, .. }) = &self.action;
         let admin = pacing.connect(options).await?;
-        let all = Forks::find(&admin).await?;
-        list(&all, output)?;
-        let mut is_whole = true;
+        let FoundForks { forks: all, unheard, failures } = Forks::find(&admin).await;
+        list(&all, &unheard, output)?;
+        failures.iter().for_each(|error| eprintln!("warning: {error:#}"));
+        let mut is_whole = failures.is_empty();
         if let Action::Release { to, accept_loss, .. } = &self.action {
             let root = Place::open(to)?;
             for mut forks in all {
@@ -67,7 +69,7 @@ impl Run for Args {
     }
 }
 
-fn list(all: &[Forks], output: &mut Output) -> Result<()> {
+fn list(all: &[Forks], unheard: &[u32], output: &mut Output) -> Result<()> {
     let (mut table, mut objects) = ("PARTITION\tNODE\tVERSION\n".to_owned(), Vec::new());
     for Forks { keyspace, copies } in all {
         for ((name, node), copy) in copies {
@@ -79,8 +81,14 @@ fn list(all: &[Forks], output: &mut Output) -> Result<()> {
             );
         }
     }
+    if !unheard.is_empty() {
+        eprintln!(
+            "warning: {} did not answer, or had yet to count, and may have more.",
+            names(unheard)
+        );
+    }
     match output.is_json {
-        true => output.line(json!({ "forked": objects })),
+        true => output.line(json!({ "forked": objects, "unheard": unheard })),
         false if objects.is_empty() => output.line("No node that answers has a forked replica."),
         false => output.table(&table),
     }

@@ -65,6 +65,42 @@ async fn one_disk_of_three_keeps_its_copy() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_fork_is_saved_although_its_keyspace_was_dropped_meanwhile() {
+    let cluster = TestCluster::running(3, &[]);
+    cluster.run("keyspace create season --result-ttl 2s");
+    let ada = cluster.client_at("z2-s0").await.partition("season", "ada");
+    ada.put("gold", "1").await.unwrap();
+    let backup = cluster.back_up("season", "");
+    ada.put("gold", "2").await.unwrap();
+    until_whole(&cluster, &[&ada]).await;
+    give_up(&cluster, "z2", &format!("--keyspace season --from {backup}"));
+    cluster.run_to_last("keyspace drop season --confirm season");
+    cluster.start_and_wait();
+    until_forked(&cluster, &cluster.zone("z2"));
+    cluster.run("keyspace create season");
+    assert_eq!(saved_gold(&cluster, &ada).await, ["2"]);
+    until_well(&cluster);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_zone_with_forks_is_not_removed_until_they_are_saved() {
+    let cluster = TestCluster::running(4, &[]);
+    let ((ada, backup), zone) = (ahead_of_its_backup(&cluster).await, cluster.zone("z2"));
+    give_up(&cluster, "z2", &format!("--from {backup}"));
+    cluster.start_and_wait();
+    until_forked(&cluster, &zone);
+    cluster.run("cluster drain z2 --no-wait");
+    until("a refusal for the forks", || {
+        let output = cluster.operator("cluster remove z2").output().unwrap();
+        assert!(!output.status.success(), "{output:?}");
+        String::from_utf8_lossy(&output.stderr).contains("forks release")
+    });
+    assert_eq!(saved_gold(&cluster, &ada).await, ["2"]);
+    cluster.run_to_last("cluster drain z2");
+    cluster.run("cluster remove z2");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_match_that_no_other_zone_knew_of_is_kept() {
     let cluster = TestCluster::running(3, &[]);
     let game = issue(&cluster.client_at("z2-s0").await, "local", HOUR).await;
@@ -104,7 +140,7 @@ async fn a_release_that_stalled_spares_a_later_fork() {
     };
     fork();
     let admin = Admin::new(cluster.client().await, Pace::default(), |_, _| {});
-    let stalled = Forks::find(&admin).await.unwrap();
+    let stalled = Forks::find(&admin).await.forks;
     cluster.run_to_last("forks release --to early");
     ada.pin("z2-s0").await.unwrap();
     ada.put("gold", "3").await.unwrap();

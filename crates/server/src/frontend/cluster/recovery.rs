@@ -13,6 +13,7 @@ use edgeward_api::inspect_partitions_response::Health as Shown;
 use edgeward_api::restore_partition_request::Replaces as Allowed;
 use edgeward_api::restore_partition_response::Outcome;
 use edgeward_api::{self as api, Access, Error, Reason};
+use edgeward_node::edition::full_name;
 use edgeward_node::{
     Address, Answer, Basis, CATALOG_KEY, Catalog, Descriptor, Failure, HashedEntry, Inspection,
     Listing, Member, Operation, Request, Response, SYSTEM_KEYSPACE, Soundness, WriteOff, homes,
@@ -75,7 +76,7 @@ impl Recovery {
         if request.own_copy {
             self.caller.admin(None, "read a node's own copy")?;
         }
-        request.keyspace = self.admit_or_system(&request.keyspace, None).await?;
+        request.keyspace = self.admit_copy(&request.keyspace, None, request.own_copy).await?;
         let address = address(&request.keyspace, &request.partition)?;
         let (part, start, own_copy) = (request.part(), request.start, request.own_copy);
         let export = match part {
@@ -240,7 +241,7 @@ impl Recovery {
         request: api::ListRecordsRequest,
     ) -> Result<api::ListRecordsResponse, Error> {
         let api::ListRecordsRequest { keyspace, registry, start, only_forked } = request;
-        let keyspace = self.admit_or_system(&keyspace, None).await?;
+        let keyspace = self.admit_copy(&keyspace, None, only_forked).await?;
         let like = Address::new(keyspace.into(), registry);
         let records =
             answer(self.call(like, Operation::Records { start, only_forked }, None).await)?;
@@ -255,7 +256,8 @@ impl Recovery {
         let action = request.stop_retrying.then_some("give up damaged replicas for good");
         let action = request.ends.first().map(|_| "record that partitions have ended").or(action);
         let action = request.release_forks.then_some("drop forked replicas").or(action);
-        request.keyspace = self.admit_or_system(&request.keyspace, action).await?;
+        let is_own = request.ends.is_empty() && !request.inquire;
+        request.keyspace = self.admit_copy(&request.keyspace, action, is_own).await?;
         let most = if request.with_hashes { 1 } else { MAX_INSPECTED };
         if request.partitions.len() > most {
             let message = format!("at most {most} partitions can be inspected at once");
@@ -500,6 +502,28 @@ impl Recovery {
                 .map(|_| keyspace.into()),
             _ => self.admit(keyspace, action).await,
         }
+    }
+
+    /// The same, and a copy that `is_own` can be reached although its edition has been dropped. It may be a fork.
+    async fn admit_copy(
+        &self,
+        keyspace: &str,
+        action: Option<&str>,
+        is_own: bool,
+    ) -> Result<String, Error> {
+        let edition = self.catalog.resolve(keyspace);
+        let is_dropped =
+            keyspace == full_name(&edition) && self.catalog.keyspace(&edition).is_none();
+        let has_forks = || {
+            let status = self.caller.handle.status();
+            status.is_some_and(|it| it.stats.at_risk.forked.contains_key(&edition))
+        };
+        if is_own && is_dropped && (self.catalog.is_gone(&edition) || has_forks()) {
+            let action = action.unwrap_or("read forked replicas");
+            self.caller.admin(None, &format!("{action} of the dropped {keyspace:.64}"))?;
+            return Ok(edition);
+        }
+        self.admit_or_system(keyspace, action).await
     }
 
     pub(super) async fn resolve(&self, given: &str) -> Result<String, Error> {

@@ -104,6 +104,11 @@ fn stats(stats: &Stats, catalog: &edgeward_node::Catalog) -> api::Stats {
         partitions,
     });
     let slack = &stats.at_risk.slack;
+    // The name of a keyspace that was dropped may come to mean another edition.
+    let label = |it: &str| match catalog.keyspace(it) {
+        Some(_) => catalog.label(it),
+        None => edgeward_node::edition::full_name(it),
+    };
     mirror!(stats => Stats {
         leading, replicas, witnessing, tombstones, catalog_version, leading_system;
         live_intents: stats.live_intents.sum,
@@ -113,7 +118,7 @@ fn stats(stats: &Stats, catalog: &edgeward_node::Catalog) -> api::Stats {
         leaderless: stats.at_risk.leaderless,
         sharing_hosts: stats.at_risk.sharing_hosts,
         damaged: stats.at_risk.damaged,
-        forked: stats.at_risk.forked.iter().map(|(it, count)| (catalog.label(it), *count)).collect(),
+        forked: stats.at_risk.forked.iter().map(|(it, count)| (label(it), *count)).collect(),
         short_of_replicas: stats.at_risk.short_or_behind(),
         needed: slack.needed.iter().copied().map(number).collect(),
         counting: !slack.is_current,

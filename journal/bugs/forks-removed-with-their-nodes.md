@@ -1,0 +1,13 @@
+# `drain` and `remove` gave away forks
+
+**Who found it.** A tester.
+
+**How it showed.** A zone that was given up came back with forks. `drain` called its removal safe, `remove` succeeded, and `status --check` then passed.
+
+**Cause.** The survey counted members, and a fork is none.
+
+**Fix.** A fork on a node that is to go is an obstacle. So is a node that answers, and has yet to count what it holds.
+
+**Tests.** `a_zone_with_forks_is_not_removed_until_they_are_saved`, and `a_node_that_answers_is_safe_to_remove_only_once_it_has_counted_no_fork`.
+
+**Cost.** A node that cannot finish its start must be stopped before it can be removed.
