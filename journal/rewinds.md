@@ -56,9 +56,31 @@ Comparing the sums where nothing was missing refused two rewinds in six under lo
 Leaving a name's first sum uncompared went too far: a `state` can stand for trades whose records are gone. That sum must now be explained, unless it is from the start of a life.
 With right clocks every hold is from before the moment, so nothing more is lowered. The old rule kept a trade without what it had read in the very first of 1,000 skewed histories.
 
+## One chain
+
+Testers then found a dozen more, most of them silent. Each came of a rule that took a time, a name or an absence for proof.
+[`chain`](../crates/backup/src/chain.rs) now has the one judgement, for `lost restore` too: the next record, or the partition itself, names the version and the expiry that an image must have.
+
+| question | options | verdict |
+|---|---|---|
+| How to record a birth, or a part that only reads | New kinds of record, or `settings` | `settings`. Every consumer already takes one that repeats the expiry, and the stored form needs no new kind. A trade that only reads has none, or each view would cost a write to the feed |
+| What came before a loss | Always doubt; trust a salvage; have the recorder note its lag | To doubt always would refuse a rewind to an hour before. A salvage is one replica, which may lack the last write. The note is built. It counts only if it is older than the write-off, whose time is the restored version |
+| What came before a restore in place, below level 5 | Doubt, or ask the partition when its generation began | It asks. To doubt would refuse a player's second rewind, which worked. This rests on no file being lost, so it is not used where an older recorder may have pruned |
+| A life that no version links | A mark in each trade that all its parts have records, or a chain of files | The files. It needs no level, and also misses a life with no trade, and a change of expiry |
+| An empty match with no record | Doubt, or go by the time in its name | It is kept if it may have been issued by then. One too many harms nobody |
+
+The [model](../crates/backup/src/rewind/tests/model.rs) draws restores, losses, salvages, given-up copies, erasures, gaps, matches, pruning and narrow tokens, at levels 4 and 5.
+It found five mistakes in the first draft of these rules, at seeds up to 1,896:
+
+- A salvaged hold lowered its trade even when the moment was after the restore. The first guess had been that its version must then be within the limit.
+- A state that followed a gap of settings alone was taken for early, since its version was.
+- A state does not say that a match has finished, so one came back empty.
+- A gap can take the `restored` record itself, and a given-up copy then set the limit again.
+- The recorder's note vouched for a trail that had been pruned.
+
 ## What is left
 
-- A file that is lost shows as no `gap`. If it had the whole first life of a name that no backup has, a trade in that life is not noticed.
+- A trail of `bf22d2d2` has no chain of files. A life that one of its lost files had is not missed.
 - Each command reads the whole trail from its backup on. A filter of the names in each hour would spare `history` and one player's rewind most of that.
 - `backup/cut` stays. A backup could be "save any version, then roll to one T", but that would make a feed a condition of every backup.
-- A part that changes nothing has no record. So if clocks differ, a trade can be kept while a write is undone that only such a part had read. A backup has the same limit.
+- A backup has no records of parts that only read. So it can keep a trade and lack a write that only such a part had read.

@@ -226,6 +226,22 @@ Backups, restores, imports and lost zones.
 - [The `lost` commands knew nothing of damage](lost-and-damaged.md): damaged replicas are now salvaged, and count towards a loss.
 - [With two zones, a lost zone took half the directory](directory-of-two-zones.md): it is now rebuilt in place.
 
+## Rewinds
+
+- [A rewind trusted the trail up to a restore](a-rewind-across-a-lost-partition.md)
+- [A hold that came back from a salvage took a healthy shop back](a-salvaged-hold-took-a-shop-back.md)
+- [A rewind kept half of a trade whose partner had no name](a-trade-with-a-nameless-partner.md)
+- [A rewind began from a backup of a replaced edition](a-rewind-from-a-replaced-edition.md)
+- [A rewind took a partition from the copy that was given up](a-rewind-to-a-given-up-copy.md)
+- [A rewind finished each match that had no key yet](a-rewind-finished-empty-matches.md)
+- [A rewind gave a partition an expiry that had been called off](a-rewind-with-a-stale-expiry.md)
+- [A rewind left out the first trade of a name that had been erased](a-graft-on-an-erased-name.md)
+- [A rewind began from a backup that a slow clock had dated](a-rewind-from-a-misdated-backup.md)
+- [No rewind reached before the start of a recorder on a new cluster](a-past-that-a-new-recorder-hid.md)
+- [A rewind did not miss a file that had a partition's whole life](a-lost-file-that-nobody-missed.md)
+- [A rewind kept a trade, and undid what it had only read](a-trade-without-what-it-only-read.md)
+- [A name that was deleted before the recorder began made every rewind refuse](a-deleted-name-doubted-every-rewind.md)
+
 ## Hangs
 
 - [A founder that died at once stopped the other two](a-founder-that-dies-at-once.md).

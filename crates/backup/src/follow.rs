@@ -3,7 +3,7 @@
 //! **The rule: a change is acknowledged only once its file is durable.** So the recorder keeps nothing else, and may
 //! be stopped at any moment, or run twice. `upkeep` sees to the backups that the trail goes on from.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::time::Duration;
@@ -16,6 +16,7 @@ use futures_util::future::try_join_all;
 use tokio::sync::{Notify, mpsc, oneshot};
 use tokio::time::{Instant, sleep_until};
 
+use crate::progress::note_progress;
 use crate::reach::{Note, Reach};
 use crate::trail::{Label, Trail};
 use crate::upkeep::{Kept, Upkeep};
@@ -43,6 +44,8 @@ pub struct Recorder<'a> {
     edition: Cell<u64>,
     /// How long the last file took.
     write_time: Cell<Duration>,
+    /// Its name within the trail.
+    last_file: RefCell<String>,
     broken: Notify,
 }
 
@@ -66,8 +69,9 @@ impl<'a> Recorder<'a> {
             ensure!(now.is_agreed, "the cluster has no agreed time, to date the trail by");
             trail.note(&Note::Joined(number, group.clone(), now.ms)).await?;
         }
+        let last_file = trail.last_file().await?.unwrap_or_default().1.into();
         let (edition, write_time, broken) = Default::default();
-        Ok(Self { admin, root, trail, group, edition, write_time, broken })
+        Ok(Self { admin, root, trail, group, edition, write_time, last_file, broken })
     }
 
     /// Its group, and where it writes.
@@ -81,6 +85,7 @@ impl<'a> Recorder<'a> {
         let consumers = try_join_all((0..CONSUMERS).map(|_| self.consume(loads.clone())));
         tokio::select! {
             failure = self.write(waiting) => failure,
+            failure = note_progress(self.admin, (&self.trail, &self.group), &self.last_file) => failure,
             failure = consumers => Ok(failure?[0]),
         }
     }
@@ -112,7 +117,8 @@ impl<'a> Recorder<'a> {
             if has_gap {
                 self.trail.note(&Note::Gap(now.ms)).await?;
             }
-            self.trail.append(records, now).await?;
+            let previous = self.last_file.borrow().clone();
+            self.last_file.replace(self.trail.append(records, now, previous).await?);
             self.write_time.set(began.elapsed());
             waiters.into_iter().for_each(|it| _ = it.send(()));
             if self.edition.replace(edition) < edition || has_gap {

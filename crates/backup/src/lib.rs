@@ -7,6 +7,7 @@
 //! or its disks, by the `evidence` of the nodes and their `damage`, once `salvage` has saved what is left of them. `saved`
 //! says what the backups have of each, and `registry` and `directory` rebuild what listed them, with the `ends` that the old directory knew of.
 //! `follow` appends a feed to a `trail`, whose records `replay` lays over images: for `roll`, to take lost partitions forward, and for a `rewind` to any moment.
+//! `chain` judges whether they lead there, and the recorder's `progress` vouches for a moment before a loss.
 //! `reach` says which times a trail has, and `upkeep` gives it backups and prunes it. A `partial` answer says what it lacks.
 //! `partners` names the trades that this may cut.
 //! `schedule` keeps a series of backups, `lines` exports JSON lines, and `import` loads them. `sites` places what is loaded. `dropping` removes a keyspace.
@@ -16,6 +17,7 @@
 
 mod admin;
 mod amendment;
+mod chain;
 mod clock;
 mod contents;
 mod cut;
@@ -43,6 +45,7 @@ mod own_copy;
 mod partial;
 mod partners;
 mod place;
+mod progress;
 mod reach;
 mod registry;
 mod replay;

@@ -19,6 +19,9 @@ pub(crate) enum Note {
     Gap(u64),
     /// The hours that a backup from before this time needs are about to be deleted.
     Pruned(u64),
+    /// At the first time, the cluster said that the trail had every change from before the second.
+    /// It also names the last file so far, which no other does.
+    Passed(u64, u64, String),
 }
 
 /// A stretch of time in which a keyspace's feed kept every change for the trail.
@@ -38,6 +41,8 @@ pub(crate) struct Reach {
     pub(crate) pruned_ms: u64,
     /// One that began before this may lack what a gap has taken.
     pub(crate) gap_ms: u64,
+    /// Those of [`Note::Passed`].
+    passed_ms: Vec<(u64, u64)>,
 }
 
 impl Note {
@@ -49,6 +54,9 @@ impl Note {
             }
             ["gap", ms] => Self::Gap(ms.parse().ok()?),
             ["pruned", ms] => Self::Pruned(ms.parse().ok()?),
+            ["passed", at_ms, ms, last] => {
+                Self::Passed(at_ms.parse().ok()?, ms.parse().ok()?, last.replace('_', "/"))
+            }
             _ => return None,
         })
     }
@@ -57,7 +65,7 @@ impl Note {
     pub(crate) fn span(&self) -> Option<(u64, &str)> {
         match self {
             Self::Joining(number, group) | Self::Joined(number, group, _) => Some((*number, group)),
-            Self::Gap(_) | Self::Pruned(_) => None,
+            Self::Gap(_) | Self::Pruned(_) | Self::Passed(..) => None,
         }
     }
 }
@@ -69,6 +77,9 @@ impl fmt::Display for Note {
             Self::Joined(number, group, ms) => write!(formatter, "joined.{number}.{group}.{ms}"),
             Self::Gap(ms) => write!(formatter, "gap.{ms}"),
             Self::Pruned(ms) => write!(formatter, "pruned.{ms}"),
+            Self::Passed(at_ms, ms, last) => {
+                write!(formatter, "passed.{at_ms}.{ms}.{}", last.replace('/', "_"))
+            }
         }
     }
 }
@@ -86,6 +97,7 @@ impl Reach {
                 }
                 Note::Gap(ms) => this.gap_ms = this.gap_ms.max(*ms),
                 Note::Pruned(ms) => this.pruned_ms = this.pruned_ms.max(*ms),
+                Note::Passed(at_ms, ms, _) => this.passed_ms.push((*at_ms, *ms)),
             }
         }
         let last = notes.iter().filter_map(Note::span).filter(|it| Some(it.1) == group).max();
@@ -102,6 +114,14 @@ impl Reach {
     pub(crate) fn span_of(&self, backup: &Manifest) -> Option<Span> {
         let span = self.spans.iter().rfind(|it| it.since_ms <= backup.started_ms);
         span.copied().filter(|_| backup.started_ms >= self.pruned_ms)
+    }
+
+    /// When the cluster first said that a span had every change up to this time. That says nothing of a partition
+    /// which had been lost by then.
+    pub(crate) fn first_passed(&self, span: Span, time_ms: u64) -> Option<u64> {
+        let times_ms = span.since_ms..span.until_ms.unwrap_or(u64::MAX);
+        let all = self.passed_ms.iter().filter(|it| times_ms.contains(&it.0) && it.1 > time_ms);
+        all.map(|it| it.0).min()
     }
 
     /// The span that goes on.

@@ -3,6 +3,7 @@
 //! **The rule: an image is a state that its partition had: a backup's, an empty one or one that the feed gave in
 //! full, with every later version up to its own.** Whatever the trail lacks, repeats or has out of order only
 //! decides how late a state that is. Its expiry and its pin are the last that the trail has of that version.
+//! It comes with the [`Break`]s that keep it from the state that is wanted.
 
 use std::collections::BTreeMap;
 use std::ops::Bound::{Excluded, Included, Unbounded};
@@ -14,6 +15,7 @@ use edgeward_client::api::edit::Kind;
 use edgeward_client::api::feed_record::Event;
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::chain::{Break, End, Tip};
 use crate::image::{Expiry, Held, Image, Moment, Partner, Trades};
 
 /// As many as a partition takes.
@@ -33,6 +35,16 @@ pub(crate) struct Track {
     waiting: BTreeMap<(u64, u64, Option<Bytes>), FeedRecord>,
     /// The highest version of any record.
     last: u64,
+    /// Later parts of trades, whose keys nothing has changed meanwhile.
+    grafts: BTreeMap<u64, FeedRecord>,
+    end: End,
+}
+
+/// The latest state to which an unbroken chain of records leads.
+pub(crate) struct Replayed {
+    pub(crate) image: Image,
+    /// Why that may not be the one that is wanted.
+    pub(crate) breaks: Vec<Break>,
 }
 
 #[derive(Default)]
@@ -73,8 +85,9 @@ impl Track {
         self.last
     }
 
-    pub(crate) fn is_empty(&self) -> bool {
-        self.whole.keys.is_empty()
+    /// Without this, the state that is wanted is that of its last record.
+    pub(crate) fn ending(self, end: End) -> Self {
+        Self { end, ..self }
     }
 
     /// Whether any record bears on the expiry or the pin of its image.
@@ -83,15 +96,15 @@ impl Track {
             || self.last > self.whole.version && !self.base.name.is_empty()
     }
 
-    /// Adds a later part of a trade, whose keys nothing has changed meanwhile. The image keeps its version.
-    pub(crate) fn graft(&mut self, part: &FeedRecord) {
-        let own = self.whole.sum.or(self.base.moment.trades.as_ref().map(|it| it.sum)).unwrap_or(0);
-        self.whole.edit(part);
-        self.whole.sum = Some(own.wrapping_add(share_in_sum(part)));
+    /// Adds a later part of a trade, whose keys nothing has changed meanwhile.
+    pub(crate) fn graft(&mut self, part: FeedRecord) {
+        self.grafts.insert(part.version, part);
     }
 
     pub(crate) fn add(&mut self, record: FeedRecord) {
         let key = match record.event() {
+            // That a trade has read a name does not bring it into being.
+            Event::Settings if !record.partners.is_empty() && record.was_empty => return,
             Event::Change | Event::Settings => (record.version, record.step, None),
             Event::State => (record.version, record.step, Some(record.start.clone())),
             // The keys that follow say all that matters.
@@ -150,8 +163,17 @@ impl Track {
     }
 
     /// A partner gets the time that `trades` has for its trade, or else that of this partition's part.
-    pub(crate) fn finish(self, name: Bytes, zone: &str, trades: &BTreeMap<String, u64>) -> Image {
+    pub(crate) fn finish(
+        mut self,
+        name: Bytes,
+        zone: &str,
+        trades: &BTreeMap<String, u64>,
+    ) -> Replayed {
         let (expiry, pinned) = self.settings();
+        let (version, is_empty) = (self.whole.version, self.whole.keys.is_empty());
+        let tip = Tip { version, is_empty, expires_at_ms: expiry.map(|it| it.at_ms) };
+        let breaks = tip.breaks(End { least: self.end.least.max(self.last), ..self.end });
+        self.add_grafts();
         let Self { base, whole, .. } = self;
         let is_new = base.name.is_empty();
         let mut issue_times = [base.issue_times, whole.issue_times].concat();
@@ -168,7 +190,7 @@ impl Track {
                 forgotten.iter().map(|it| it.at_ms).fold(it.forgotten_until_ms, u64::max);
             Trades { sum: whole.sum.unwrap_or(it.sum), forgotten_until_ms, ..it }
         });
-        Image {
+        let image = Image {
             name,
             // Whatever was acknowledged before a change was made has an earlier version.
             read_at_ms: base.read_at_ms.max(whole.time_ms),
@@ -182,6 +204,20 @@ impl Track {
             keys: whole.keys.into_iter().collect(),
             moment: Moment { trades, ..Moment::default() },
             ..base
+        };
+        Replayed { image, breaks }
+    }
+
+    /// An erasure goes by the version, so the image has the lowest that any of its keys is from.
+    fn add_grafts(&mut self) {
+        let Self { base, whole, grafts, .. } = self;
+        if let Some(first) = grafts.keys().next().filter(|_| whole.keys.is_empty()) {
+            whole.version = *first;
+        }
+        for part in grafts.values() {
+            let own = whole.sum.or(base.moment.trades.as_ref().map(|it| it.sum)).unwrap_or(0);
+            whole.edit(part);
+            whole.sum = Some(own.wrapping_add(share_in_sum(part)));
         }
     }
 
@@ -411,7 +447,7 @@ mod tests {
             let base = Image { version: 1, read_at_ms: 100, expiry, pinned, ..Image::default() };
             let mut track = Track::new(base);
             records.iter().for_each(|it| track.add(it.clone()));
-            track.finish(Bytes::new(), "zone", &BTreeMap::new())
+            track.finish(Bytes::new(), "zone", &BTreeMap::new()).image
         };
         let settings = |records: &[FeedRecord]| {
             let Image { version, expiry, pinned, .. } = roll(records);

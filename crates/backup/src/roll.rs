@@ -9,7 +9,7 @@ use edgeward_client::api::{FeedRecord, is_registry, registry_of};
 use crate::clock::unix_ms;
 use crate::format::Writer;
 use crate::image::{Image, edition_number};
-use crate::replay::{Track, copy};
+use crate::replay::{Replayed, Track, copy};
 use crate::take::describe;
 use crate::trail::Trail;
 use crate::{Admin, Backup, Holdings, Place, Survey};
@@ -70,9 +70,9 @@ pub async fn roll(
     for (name, track) in std::mem::take(&mut tracks.partitions) {
         let (saved, last) = (holdings.get(&name), track.last());
         let has_settings = track.has_settings();
-        let image = track.finish(name.clone(), survey.zone(), &tracks.trades);
+        let Replayed { image, breaks } = track.finish(name.clone(), survey.zone(), &tracks.trades);
         let committed = saved.map_or(0, |it| it.committed);
-        rolled.broken.extend((last > image.version.max(committed)).then_some(name));
+        rolled.broken.extend((!breaks.is_empty() && last > committed).then_some(name));
         if image.version > committed
             || has_settings && saved.is_none_or(|it| it.is_earlier_than_rolled(&image))
         {

@@ -1,17 +1,17 @@
 //! A keyspace's **trail**: the records of its feed, in a folder beside its backups. These files are stored.
 //!
-//! Each file is one write of a recorder, in a folder for its hour. Records may repeat. Nothing lists the files, since
-//! each record says by its version whether any before it is missing. `reach` says which times it has.
+//! Each file is one write of a recorder, in a folder for its hour. Records may repeat. Each file names the one
+//! before it, since no version shows that a partition's whole life is missing. `reach` says which times it has.
 //!
 //! **The rule: a file is passed over for its date only if that is the cluster's.** The name of such an hour ends in `Z`.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::pin::pin;
 use std::time::{Duration, UNIX_EPOCH};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use edgeward_client::api::feed_record::Event;
 use edgeward_client::api::{FeedRecord, FeedResponse};
@@ -27,7 +27,7 @@ use crate::{Backup, Erasures, Manifest, Place};
 
 const SUFFIX: &str = "-followed";
 const LABEL: &str = "recorder.json";
-/// A file has this, the BLAKE3 hash of the rest, and a [`FeedResponse`].
+/// A file has this, the BLAKE3 hash of the rest, and a [`FeedResponse`], whose receipt is the name of the file before.
 const MAGIC: &[u8] = b"edgeward trail 1\n";
 /// How far the agreed time may have gone back since a backup.
 const SKEW_MS: u64 = 600_000;
@@ -169,9 +169,15 @@ impl Trail {
     }
 
     /// They are durable on return. Returns the file's name within the trail.
-    pub(crate) async fn append(&self, records: Vec<FeedRecord>, now: Now) -> Result<String> {
+    pub(crate) async fn append(
+        &self,
+        records: Vec<FeedRecord>,
+        now: Now,
+        previous: String,
+    ) -> Result<String> {
         let time_ms = records.iter().map(|it| it.time_ms).fold(now.ms, u64::max);
-        let body = FeedResponse { records, ..FeedResponse::default() }.encode_to_vec();
+        let receipt = previous.into();
+        let body = FeedResponse { records, receipt, ..FeedResponse::default() }.encode_to_vec();
         let bytes = [MAGIC, blake3::hash(&body).as_bytes(), &body].concat();
         let hour = hour_of(time_ms) + if now.is_agreed { "Z" } else { "" };
         let file = format!("{time_ms:015}-{:08x}", rand::random::<u32>());
@@ -180,9 +186,15 @@ impl Trail {
 
     /// When its last file was written.
     pub async fn end_ms(&self) -> Result<Option<u64>> {
+        Ok(self.last_file().await?.map(|it| it.0))
+    }
+
+    /// Its time, and its name within the trail.
+    pub(crate) async fn last_file(&self) -> Result<Option<(u64, String)>> {
         for hour in self.place.children().await?.iter().rev() {
-            if let Some(last_ms) = hour.files().await?.iter().filter_map(|it| time_of(it)).max() {
-                return Ok(Some(last_ms));
+            let timed = hour.files().await?.into_iter().filter_map(|it| Some((time_of(&it)?, it)));
+            if let Some((time_ms, file)) = timed.max() {
+                return Ok(Some((time_ms, format!("{}/{file}", hour.file_name()))));
             }
         }
         Ok(None)
@@ -190,12 +202,14 @@ impl Trail {
 
     /// Shows each record, with the time of its file, oldest file first. It reads those that may have something which
     /// a backup from the start of `times_ms` lacks, up to the end. `progress` is told how many it has read, and of how many.
+    /// Returns the files from that start on which others name, and which are not there, each with its time.
     pub(crate) async fn visit(
         &self,
         times_ms: Range<u64>,
         progress: impl Fn(u64, u64),
         mut visit: impl FnMut(u64, FeedRecord),
-    ) -> Result<()> {
+    ) -> Result<Vec<(u64, String)>> {
+        let (start_ms, (_, notes)) = (times_ms.start, self.notes().await?);
         let (times_ms, mut files) =
             (times_ms.start.saturating_sub(SKEW_MS)..times_ms.end, Vec::new());
         for hour in self.place.children().await? {
@@ -217,14 +231,37 @@ impl Trail {
                 format!("{hour}/{file} is damaged. Move it away, to go on without its changes")
             })
         };
-        let (total, mut done) = (files.len() as u64, 0);
+        let (total, mut done, mut unlisted) = (files.len() as u64, 0, BTreeSet::new());
+        let listed = BTreeSet::from_iter(files.iter().map(|it| it.2.clone()));
+        let mut expect = |name: &str| {
+            if let Some((hour, file)) = name.split_once('/')
+                && let Some(time_ms) =
+                    time_of(file).filter(|it| (start_ms..times_ms.end).contains(it))
+                && !listed.contains(file)
+            {
+                unlisted.insert((time_ms, hour.to_owned(), file.to_owned()));
+            }
+        };
+        for note in notes {
+            if let Note::Passed(.., last) = note {
+                expect(&last);
+            }
+        }
         let mut files = pin!(stream::iter(files).map(read).buffered(READS_AT_ONCE));
-        while let Some((time_ms, records)) = files.try_next().await? {
+        while let Some((time_ms, FeedResponse { records, receipt, .. })) = files.try_next().await? {
+            expect(&String::from_utf8_lossy(&receipt));
             records.into_iter().for_each(|it| visit(time_ms, it));
             done += 1;
             progress(done, total);
         }
-        Ok(())
+        let mut missing = Vec::new();
+        for (time_ms, hour, file) in unlisted {
+            // A listing can pass over a file that is written meanwhile.
+            if self.place.child(&hour).read(&file).await?.is_none() {
+                missing.push((time_ms, format!("{hour}/{file}")));
+            }
+        }
+        Ok(missing)
     }
 
     /// What it has of one partition from a time on, in order and with no repeats.
@@ -254,11 +291,26 @@ impl Trail {
         Ok(found.into_values().map(|it| FeedRecord::decode(&it[..])).collect::<Result<_, _>>()?)
     }
 
+    /// Whether `bf22d2d2` may have deleted hours that this backup needs. It left no note, but began with the oldest.
+    pub(crate) async fn may_be_pruned_past(&self, base: &Manifest) -> Result<bool> {
+        let is_old =
+            !base.agreed_time && self.label().await?.is_some_and(|it| it.since_ms.is_some());
+        let first = self.place.children().await?.into_iter().next();
+        Ok(is_old
+            && first
+                .is_none_or(|it| *it.file_name().trim_end_matches('Z') > *hour_of(base.started_ms)))
+    }
+
     /// Reads every file, and returns the number of records.
     pub async fn verify(&self) -> Result<u64> {
         ensure!(self.label().await?.is_some(), "{} has no {LABEL}", self.place);
         let mut count = 0;
-        self.visit(0..u64::MAX, |_, _| {}, |_, _| count += 1).await.map(|()| count)
+        let missing = self.visit(0..u64::MAX, |_, _| {}, |_, _| count += 1).await?;
+        let pruned_ms = self.reach().await?.pruned_ms;
+        match missing.iter().find(|(time_ms, _)| *time_ms >= pruned_ms) {
+            Some((_, file)) => bail!("{}/{file} is missing", self.place),
+            None => Ok(count),
+        }
     }
 
     /// Deletes the hours that this backup has no use for, and returns them.
@@ -278,7 +330,8 @@ impl Trail {
             hour.clear("").await?;
         }
         for note in self.notes().await?.1.into_iter().filter(|_| !hours.is_empty()) {
-            if matches!(note, Note::Gap(ms) | Note::Pruned(ms) if ms < base.started_ms) {
+            if matches!(note, Note::Gap(ms) | Note::Pruned(ms) | Note::Passed(ms, ..) if ms < base.started_ms)
+            {
                 self.place.delete(&note.to_string()).await?;
             }
         }
@@ -300,11 +353,11 @@ fn time_of(file: &str) -> Option<u64> {
     file.split_once('-').filter(|(_, random)| random.len() == 8)?.0.parse().ok()
 }
 
-fn decode(bytes: &Bytes) -> Result<Vec<FeedRecord>> {
+fn decode(bytes: &Bytes) -> Result<FeedResponse> {
     let rest = bytes.strip_prefix(MAGIC).and_then(|it| it.split_first_chunk());
     let (hash, body) = rest.context("it has no known format")?;
     ensure!(blake3::hash(body) == *hash, "it fails its checksum");
-    Ok(FeedResponse::decode(bytes.slice_ref(body))?.records)
+    Ok(FeedResponse::decode(bytes.slice_ref(body))?)
 }
 
 #[cfg(test)]
@@ -321,12 +374,12 @@ mod tests {
         let trail = Trail::new(&Place::open(&folder.path().to_string_lossy())?, "local", "ours");
         trail.set_label(&Label { group: "it".into(), since_ms: None }).await?;
         assert_eq!((trail.names(), trail.end_ms().await?), (("local", "ours"), None));
-        trail.append(vec![FeedRecord::default(); 2], now).await.map(|_| trail)
+        trail.append(vec![FeedRecord::default(); 2], now, String::new()).await.map(|_| trail)
     }
 
     async fn count_from(trail: &Trail, started_ms: u64) -> Result<u32> {
         let mut count = 0;
-        trail.visit(started_ms..u64::MAX, |_, _| {}, |_, _| count += 1).await.map(|()| count)
+        trail.visit(started_ms..u64::MAX, |_, _| {}, |_, _| count += 1).await.map(|_| count)
     }
 
     #[tokio::test]
@@ -367,7 +420,7 @@ mod tests {
         let (folder, now) = (tempfile::tempdir()?, Now { ms: NOW_MS, is_agreed: true });
         let trail = with_two_records(&folder, now).await?;
         for ms in 1..=2 * READS_AT_ONCE as u64 {
-            trail.append(Vec::new(), Now { ms: NOW_MS + ms, ..now }).await?;
+            trail.append(Vec::new(), Now { ms: NOW_MS + ms, ..now }, String::new()).await?;
         }
         let remove = |_, _| drop(std::fs::remove_dir_all(folder.path()));
         assert!(trail.visit(0..u64::MAX, |_, _| {}, remove).await.is_err());

@@ -151,6 +151,11 @@ impl Journal {
         self.held_for = held.map_or(0, |(.., since)| self.last.version.0.saturating_sub(since.0));
     }
 
+    /// A restore has just brought the attempt's hold back. Its sender is not known.
+    pub(crate) fn add_holder(&mut self, attempt: RequestId) {
+        self.holders.push((attempt, Vec::new(), self.last.version));
+    }
+
     /// Whether the attempt holds keys here, for a trade that may change something.
     pub(crate) fn has_holder(&self, attempt: RequestId) -> bool {
         self.holders.iter().any(|it| it.0 == attempt)

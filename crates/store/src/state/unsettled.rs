@@ -67,6 +67,8 @@ impl Contents {
                     true => it.hold_in_line(attempt, others, part, growth),
                     false => it.hold(attempt, others, part, growth),
                 });
+                let journal = self.journal.as_mut().filter(|_| self.level.feeds_links());
+                journal.into_iter().for_each(|it| it.add_holder(attempt));
             }
         }
         for (attempt, _) in saved.unsettled().filter(|it| matches!(it.1, Unsettled::Polled(_))) {

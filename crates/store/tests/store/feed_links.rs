@@ -93,3 +93,17 @@ fn a_restore_names_the_version_that_it_replaces_unless_that_was_lost() {
         assert_eq!((last.replaces, last.was_empty), expected);
     }
 }
+
+#[test]
+fn a_hold_that_comes_back_from_a_salvage_is_as_old_as_the_restore() {
+    let mut source = Replica::at(Level::FIFTH);
+    let attempt = source.hold(add("gold", 1));
+    let image = source.state.export(b"", &mut source.pages).unwrap().unwrap();
+    let mut replica = fed(Level::FIFTH, State::awaiting_restore(Version(5), Retention::default()));
+    let part = Restore { unsettled: image.unsettled.clone(), ..restore(1, &image, Guard::None) };
+    replica.write(&Write::Restore(part.into())).unwrap();
+    replica.tick(1);
+    replica.act([put("other", "1")]);
+    replica.end(attempt, TradeStep::Commit);
+    assert_eq!(Vec::from_iter(records(&mut replica).iter().map(|it| it.held_for)), [0, 0, 1]);
+}

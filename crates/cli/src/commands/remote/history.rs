@@ -41,12 +41,7 @@ impl Run for Args {
             trail.with_context(|| format!("{root} has no continuous backup of {keyspace}"))?;
         let times_ms = self.since.unwrap_or(0)..self.until.map_or(u64::MAX, |it| it + 1);
         let records = trail.history(name.as_bytes(), times_ms, progress::of_files()).await?;
-        for (before, it) in records.iter().zip(records.iter().skip(1)) {
-            if it.event() == Event::Change && !it.was_empty && it.version > before.version + 1 {
-                let (first, last) = (before.version + 1, it.version - 1);
-                eprintln!("warning: the continuous backup lacks versions {first} to {last}");
-            }
-        }
+        warnings(&records).iter().for_each(|it| eprintln!("warning: {it}"));
         if output.is_json {
             records.iter().try_for_each(|it| output.line(json::to_json(it)))?;
         } else if records.is_empty() {
@@ -57,6 +52,30 @@ impl Run for Args {
         }
         Ok(!records.is_empty())
     }
+}
+
+/// Of the versions that are missing, and of those that a zone made after it had been given up.
+fn warnings(records: &[FeedRecord]) -> Vec<String> {
+    let mut all = Vec::new();
+    for (at, (before, it)) in records.iter().zip(records.iter().skip(1)).enumerate() {
+        let previous = match it.event() {
+            Event::Change if !it.was_empty => it.version.saturating_sub(1),
+            Event::Restored => it.after,
+            _ => 0,
+        };
+        if previous > before.version {
+            let first = before.version + 1;
+            all.push(format!("the continuous backup lacks versions {first} to {previous}"));
+        }
+        if it.event() == Event::Restored && it.after == 0 && !it.was_empty {
+            let later = records[..=at].iter().filter(|old| old.time_ms > it.time_ms);
+            all.extend(later.map(|old| {
+                format!("version {} is of a copy that had been given up, and is lost", old.version)
+            }));
+        }
+    }
+    all.dedup();
+    all
 }
 
 /// Gives milliseconds since 1970.
@@ -78,6 +97,10 @@ fn row(it: &FeedRecord) -> String {
                 partners if partners.is_empty() => edits,
                 partners => format!("trade {} with {partners}: {edits}", it.trade_id),
             }
+        }
+        Event::Settings if !it.partners.is_empty() => {
+            let partners = Vec::from_iter(it.partners.iter().map(partner)).join(", ");
+            format!("trade {} with {partners}: no change", it.trade_id)
         }
         Event::Settings => {
             let expiry = it.expires_at_ms.map_or("never".into(), timestamp);
@@ -115,5 +138,30 @@ fn partner(it: &Partner) -> String {
     match &*it.keyspace {
         "" => "a partition that the recorder may not read".into(),
         keyspace => format!("{keyspace}/{}", printable(&it.partition)),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn it_warns_of_what_is_missing_before_a_restore_and_of_what_was_given_up() {
+        let record = |event: Event, version, time_ms, after| FeedRecord {
+            event: event.into(),
+            version,
+            time_ms,
+            after,
+            ..FeedRecord::default()
+        };
+        let warned = |time_ms, after| {
+            warnings(&[
+                record(Event::Change, 2, time_ms, 0),
+                record(Event::Restored, 90, 20, after),
+            ])
+        };
+        assert_eq!([warned(10, 2), warned(10, 0)].concat(), [""; 0]);
+        assert_eq!(warned(10, 4), ["the continuous backup lacks versions 3 to 4"]);
+        assert_eq!(warned(30, 0), ["version 2 is of a copy that had been given up, and is lost"]);
     }
 }

@@ -30,6 +30,7 @@ mod recorders;
 mod repeats;
 mod retire;
 mod rewind;
+mod rewind_breaks;
 mod salvages;
 mod schedule;
 mod timers;

@@ -1,14 +1,26 @@
-//! Random histories of trades that hold keys and apply late, by leaders whose clocks differ.
+//! Random histories of trades that hold keys and apply late, by leaders whose clocks differ. `model` has all else that can happen.
+
+mod model;
+mod world;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
 
 use edgeward_client::RequestId;
 use edgeward_client::api::edit::Kind;
-use edgeward_client::api::feed_record::Partner;
-use edgeward_client::api::{Edit, Item};
+use edgeward_client::api::feed_record::{Event, Partner};
+use edgeward_client::api::{Edit, FeedRecord, Item};
 use rand::rngs::SmallRng;
 use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
+use tokio::time::Instant;
 
-use super::*;
+use super::course::Now;
+use super::images::{Images, Outcome};
+use super::moment::Moment;
+use super::past::await_lag;
+use super::succession::{Service, Succession};
+use crate::cut::Name;
 use crate::replay::share_in_sum;
 
 const PARTITIONS: usize = 4;
@@ -121,19 +133,23 @@ impl World {
 
     /// How many keys have each operation at that time, unless it has doubts.
     fn rewind(&self, records: &[FeedRecord], time_ms: u64) -> Option<BTreeMap<u16, usize>> {
-        let (mut moment, mut replay) = (Moment::new(time_ms), Replay::default());
-        (0..PARTITIONS)
-            .for_each(|it| moment.course_mut(&name(it)).live = Some(self.versions[it].0));
+        let (mut moment, mut images) = (Moment::new(time_ms), Images::default());
+        for (at, &(version, _)) in self.versions.iter().enumerate() {
+            moment.course_mut(&name(at)).now =
+                Now::Is { version, first_version: 0, is_deleted: false, expires_at_ms: None };
+        }
         records.iter().for_each(|it| moment.note(&"local".into(), 2 * TICKS, it));
+        moment.close("local", <_>::default(), |_, _| false);
         let (mut is_sure, mut counts) = (moment.settle(|_| true).is_empty(), BTreeMap::new());
         let trades = BTreeMap::from_iter(
             self.records.iter().filter_map(|it| Some((trade_of(it)?, share_in_sum(it)))),
         );
         for course in moment.courses() {
             let own = records.iter().filter(|it| it.partition == course.name.partition);
-            own.for_each(|it| replay.add(course, it));
-            let (image, is_empty) = replay.finish(course).unwrap_or((Image::default(), true));
-            is_sure &= course.is_complete(image.version, is_empty);
+            own.for_each(|it| images.add(course, it.clone()));
+            let Outcome { image, breaks, .. } = images.finish(course, time_ms);
+            let image = image.unwrap_or_default();
+            is_sure &= breaks.is_empty();
             let ids = image.keys.iter().flat_map(|(_, held)| held.value.chunks(2));
             let ids = Vec::from_iter(ids.map(|it| u16::from_be_bytes([it[0], it[1]])));
             let sum =
@@ -270,6 +286,7 @@ fn a_state_needs_its_sum_explained_unless_the_trail_has_the_start_of_its_life() 
         let state = FeedRecord { event, trades_sum, time_ms: 0, ..world.records[1].clone() };
         let mut moment = Moment::new(20);
         world.records.iter().chain([&state]).for_each(|it| moment.note(&"local".into(), 40, it));
+        moment.close("local", <_>::default(), |_, _| false);
         let has_doubts = !moment.settle(|_| true).is_empty();
         assert_eq!(has_doubts, is_missing && state_ms < 20, "{is_missing} {state_ms}");
     }
@@ -281,6 +298,7 @@ fn only_its_own_late_record_shows_that_the_recorder_has_passed_a_partition() {
     world.apply((1, (1, 0), None), 10, 1);
     world.apply((2, (0, 0), None), 30, 1);
     world.records.iter().for_each(|it| moment.note(&"local".into(), 40, it));
+    moment.close("local", <_>::default(), |_, _| false);
     let is_passed = |named: &[usize]| {
         let named = Vec::from_iter(named.iter().map(|it| name(*it).partition));
         moment.is_passed_by(&"local".into(), &named)
@@ -331,6 +349,55 @@ fn a_sum_from_before_the_trail_is_no_doubt_while_nothing_is_missing() {
         let mut moment = Moment::new(20);
         saved.into_iter().for_each(|sum| moment.course_mut(&name(0)).begin_at(1, sum));
         world.records.iter().for_each(|it| moment.note(&"local".into(), 40, it));
+        moment.close("local", <_>::default(), |_, _| false);
         assert_eq!(moment.settle(|_| true), [""; 0]);
+    }
+}
+
+#[test]
+fn a_lowering_that_the_clocks_cannot_explain_is_a_doubt() {
+    for (decided_ms, is_sure) in [(4500, true), (10, false)] {
+        let mut world = World::default();
+        world.apply((1, (1, 0), None), 5001, 1);
+        world.hold(2, (1, 1));
+        world.apply((2, (0, 0), Some(1)), decided_ms, 2);
+        world.apply((2, (1, 1), Some(0)), 5002, 2);
+        assert_eq!(world.rewind(&world.records, 5000), is_sure.then(BTreeMap::new));
+    }
+}
+
+#[test]
+fn a_backup_that_has_a_late_change_is_found_out() {
+    let mut world = World::default();
+    (1..=2).for_each(|id| world.apply((id, (0, 0), None), u64::from(id) * 10, 1));
+    for (saved, is_late) in [(1, false), (2, true)] {
+        let mut moment = Moment::new(15);
+        moment.course_mut(&name(0)).begin_at(saved, 0);
+        world.records.iter().for_each(|it| moment.note(&"local".into(), 40, it));
+        moment.close("local", <_>::default(), |_, _| false);
+        assert_eq!(moment.courses()[0].is_saved_late(), is_late);
+    }
+}
+
+#[test]
+fn something_must_show_that_the_edition_of_a_backup_served_at_the_moment() {
+    use Event::{Change, Replaced, Restored};
+    for (records, is_serving, expected) in [
+        (&[][..], Some(true), Service::Served),
+        (&[], Some(false), Service::Unknown),
+        (&[(5, Restored, 10), (0, Replaced, 15)], Some(false), Service::Ended(15)),
+        (&[(5, Restored, 10), (5, Change, 12), (0, Replaced, 25)], Some(false), Service::Served),
+        (&[(5, Change, 12)], Some(false), Service::Ended(12)),
+        (&[(5, Change, 30)], Some(false), Service::Unknown),
+        (&[(5, Restored, 10)], Some(false), Service::Unknown),
+        (&[(5, Restored, 30), (5, Change, 31)], Some(false), Service::Served),
+        (&[], None, Service::Served),
+    ] {
+        let mut succession = Succession::new(0, 20);
+        for &(edition, event, time_ms) in records {
+            let (event, request_id) = (event.into(), "a client's".into());
+            succession.note(&FeedRecord { edition, event, time_ms, request_id, ..<_>::default() });
+        }
+        assert_eq!(succession.judge(is_serving), expected, "{records:?}");
     }
 }

@@ -1,0 +1,362 @@
+//! One keyspace of a rewind: all that is read and asked for it, and the images that come of that.
+
+use std::cell::Cell;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use bytes::Bytes;
+use edgeward_client::api::keyspace::State;
+use edgeward_client::api::list_partitions_response::Entry;
+use edgeward_client::api::{FeedRecord, ends_at_ms, is_registry};
+use edgeward_client::{Error, TransferKey};
+use futures_util::future::ready;
+use futures_util::{Stream, StreamExt, TryStreamExt, stream};
+use tokio::time::{Instant, sleep};
+
+use super::choice::Unfit;
+use super::course::{Course, Coverage, Now};
+use super::images::{Images, Outcome};
+use super::moment::Moment;
+use super::succession::{Service, Succession};
+use crate::clock::timestamp;
+use crate::cut::Name;
+use crate::image::{Image, edition_number};
+use crate::reach::Span;
+use crate::source::{Source, has_ended};
+use crate::supply::{About, Supply};
+use crate::{Admin, Backup, Erasures, Manifest, Target, Trail};
+
+/// For how long it waits for a recorder to save what the partitions had when they were asked.
+const RECORDER_TIME: Duration = Duration::from_secs(10);
+/// The same once the cluster has failed to say how far that has come, as it does for 10 s after a node's restart.
+const RECORDER_TIME_IN_TROUBLE: Duration = Duration::from_secs(20);
+const PAUSE: Duration = Duration::from_millis(100);
+
+pub(super) struct Past {
+    pub(super) name: Arc<str>,
+    as_of_ms: u64,
+    trail: Trail,
+    base: Backup,
+    /// The one in which the backup was taken.
+    span: Span,
+    present: Present,
+    /// The images that take the place of the backup's. It holds no others in memory.
+    changed: BTreeMap<Bytes, Image>,
+    pub(super) doubts: Vec<String>,
+    later_trades: BTreeMap<Bytes, Vec<String>>,
+}
+
+/// What the cluster has of the backup's edition.
+#[derive(Default)]
+struct Present {
+    /// `None` if the backup is another cluster's.
+    is_serving: Option<bool>,
+    /// Where each partition is now. `None` if the edition is not there.
+    zones: Option<BTreeMap<Bytes, Vec<String>>>,
+    /// The registries that have been rebuilt, each with the time at which it was written off.
+    losses: Vec<(Bytes, u64)>,
+}
+
+impl Past {
+    pub(super) async fn ask(
+        admin: &Admin,
+        (trail, base): (Trail, Backup),
+        target: &Target,
+        moment: &mut Moment,
+    ) -> Result<Self> {
+        let (name, as_of_ms) = (trail.keyspace().into(), moment.time_ms);
+        let span = trail.reach().await?.span_of(&base.manifest);
+        let span = span.with_context(|| format!("{} has just been pruned", trail.place))?;
+        let (present, changed, doubts, later_trades) = Default::default();
+        let mut this =
+            Self { name, as_of_ms, trail, base, span, present, changed, doubts, later_trades };
+        if admin.newest_keyspace(&this.name).await?.is_some()
+            && admin.cluster_id(&this.name).await? == this.trail.cluster_id()
+        {
+            let edition = admin.newest_keyspace(this.manifest().address()).await?;
+            this.present.is_serving =
+                Some(edition.as_ref().is_some_and(|it| it.state() == State::Published));
+            if edition.is_some() {
+                this.ask_partitions(admin, target, moment).await?;
+            }
+        }
+        Ok(this)
+    }
+
+    pub(super) fn manifest(&self) -> &Manifest {
+        &self.base.manifest
+    }
+
+    fn name_of(&self, partition: &Bytes) -> Name {
+        Name { keyspace: self.name.clone(), partition: partition.clone() }
+    }
+
+    async fn ask_partitions(
+        &mut self,
+        admin: &Admin,
+        target: &Target,
+        moment: &mut Moment,
+    ) -> Result<()> {
+        let edition = self.base.manifest.address();
+        let (mut entries, mut unread) = (Vec::new(), BTreeSet::new());
+        if target.partitions.is_empty() {
+            let listing = admin.list(edition, &BTreeSet::new()).await?;
+            (entries, unread) = (listing.entries, listing.unread.into_iter().collect());
+            entries.retain(|it| !is_registry(&it.partition) || it.lost_with.is_some());
+        }
+        for name in &target.partitions {
+            let (found, silent) = admin.partitions_heard(edition, name.clone()).await?.into_parts();
+            entries.extend(found.into_iter().filter(|it| it.partition == name));
+            unread.extend(silent.into_iter().filter(|_| ends_at_ms(name).is_some()));
+        }
+        let (done, total) = (Cell::new(0), entries.len() as u64);
+        let ask = async |entry: Entry| {
+            admin.pay(0).await;
+            let now = match now_of(&Source::new(admin, edition, &entry.partition)).await {
+                Ok(now) => now,
+                Err(error) if has_ended(&error) => Now::Absent,
+                Err(_) => Now::Silent,
+            };
+            admin.count(&done, total);
+            (entry, now)
+        };
+        let mut zones = BTreeMap::new();
+        let mut answers = stream::iter(entries).map(&ask).buffer_unordered(admin.pace.reads);
+        while let Some((Entry { partition, zones: own, .. }, now)) = answers.next().await {
+            match now {
+                _ if !is_registry(&partition) => {
+                    moment.course_mut(&self.name_of(&partition)).now = now;
+                    zones.insert(partition, own);
+                }
+                // A generation after a loss begins at the time of the write-off, in microseconds.
+                Now::Is { first_version, .. } => {
+                    self.present.losses.push((partition, first_version / 1000));
+                }
+                Now::Absent | Now::Silent => _ = unread.insert(partition),
+            }
+        }
+        let unread = unread.iter().map(|it| format!("{} cannot be read", self.name_of(it)));
+        self.doubts.extend(Vec::from_iter(unread));
+        self.present.zones = Some(zones);
+        Ok(())
+    }
+
+    /// Whether the cluster says that the recorder is past the moment. It drops no edition before that is so.
+    async fn await_recorder(&self, admin: &Admin) -> Result<bool> {
+        let label = self.trail.label().await?.filter(|_| self.span.until_ms.is_none());
+        let Some(label) = label else { return Ok(false) };
+        if self.present.zones.is_none() {
+            return Ok(self.present.is_serving.is_some());
+        }
+        let feed = admin.client.feed(&*self.name, label.group);
+        let age = Duration::from_millis(admin.clock.now().ms.saturating_sub(self.as_of_ms));
+        Ok(await_lag(age, async || feed.lag().await.ok()).await)
+    }
+
+    /// Shows the records since its backup, of any edition. Returns the files that are missing, each with its time.
+    async fn visit(
+        &self,
+        until_ms: u64,
+        progress: impl Fn(u64, u64),
+        mut visit: impl FnMut(u64, FeedRecord),
+    ) -> Result<Vec<(u64, String)>> {
+        let Span { since_ms, until_ms: end_ms } = self.span;
+        // Each span counts the steps of a version afresh, and one before it has nothing that the backup lacks.
+        let visit = |file_ms, it: FeedRecord| {
+            let is_later = end_ms.is_some_and(|end_ms| file_ms >= end_ms);
+            if file_ms >= since_ms && !(is_later && it.step > 0) {
+                visit(file_ms, it);
+            }
+        };
+        self.trail.visit(self.manifest().trail_from_ms()..until_ms, progress, visit).await
+    }
+
+    fn is_own(&self, record: &FeedRecord, target: &Target) -> bool {
+        record.edition == edition_number(self.manifest().address())
+            && target.wants(&record.partition)
+    }
+
+    /// The first reading.
+    pub(super) async fn survey(
+        &mut self,
+        admin: &Admin,
+        target: &Target,
+        moment: &mut Moment,
+        progress: impl Fn(u64, u64),
+    ) -> Result<Option<Unfit>> {
+        let is_recorded = self.await_recorder(admin).await?;
+        let saved = |image: &Image| {
+            if target.wants(&image.name) {
+                let sum = image.moment.trades.as_ref().map_or(0, |it| it.sum);
+                moment.course_mut(&self.name_of(&image.name)).begin_at(image.version, sum);
+            }
+        };
+        self.base.verify_each(saved).await?;
+        // Before the files, so that those have all that it tells of.
+        let passed_ms = self.trail.reach().await?.first_passed(self.span, self.as_of_ms);
+        let (name, edition) = (self.name.clone(), self.manifest().address().to_owned());
+        let mut succession = Succession::new(edition_number(&edition), self.as_of_ms);
+        let note = |file_ms, it: FeedRecord| {
+            succession.note(&it);
+            self.is_own(&it, target).then(|| moment.note(&name, file_ms, &it));
+        };
+        let missing = self.visit(u64::MAX, progress, note).await?;
+        let erasures = self.erasures().await?;
+        let may_be_pruned = self.trail.may_be_pruned_past(self.manifest()).await?;
+        moment.close(&name, Coverage { passed_ms, may_be_pruned }, |name, version| {
+            erasures.took(name, version)
+        });
+        let mut own = moment.courses().iter().filter(|it| it.name.keyspace == name);
+        match succession.judge(self.present.is_serving) {
+            Service::Ended(at_ms) => return Ok(Some(Unfit::Replaced(at_ms))),
+            _ if !self.manifest().agreed_time && own.any(Course::is_saved_late) => {
+                return Ok(Some(Unfit::Misdated));
+            }
+            Service::Unknown => {
+                self.doubt(format!("nothing shows that {edition} still served then"));
+            }
+            Service::Served => {}
+        }
+        // A partition that has no record may have had a whole life that the trail lacks.
+        if !is_recorded && passed_ms.is_none() && !moment.is_passed_by(&name, &target.partitions) {
+            self.doubt(match self.span.until_ms {
+                None => format!("the recorder of {name} may have yet to reach that time"),
+                Some(_) => {
+                    format!("the recorder of {name} may have lost its group before that time")
+                }
+            });
+        }
+        let matters = |at_ms: u64| passed_ms.is_none_or(|it| it >= at_ms);
+        for (at_ms, file) in missing {
+            if at_ms >= self.manifest().started_ms && matters(at_ms) {
+                self.doubt(format!("{}/{file} is missing", self.trail.place));
+            }
+        }
+        for (registry, at_ms) in std::mem::take(&mut self.present.losses) {
+            if at_ms > self.as_of_ms && matters(at_ms) {
+                let registry = self.name_of(&registry);
+                self.doubt(format!(
+                    "{registry} was lost, with any match that the recorder had yet to hear of"
+                ));
+            }
+        }
+        Ok(None)
+    }
+
+    fn doubt(&mut self, doubt: String) {
+        self.doubts.push(doubt);
+    }
+
+    pub(super) fn note_later_trade(&mut self, name: &Name, line: String) {
+        if name.keyspace == self.name {
+            self.later_trades.entry(name.partition.clone()).or_default().push(line);
+        }
+    }
+
+    /// The second reading.
+    pub(super) async fn replay(
+        &mut self,
+        admin: &Admin,
+        target: &Target,
+        moment: &Moment,
+        progress: impl Fn(u64, u64),
+    ) -> Result<()> {
+        let mut images = Images::default();
+        let course_of =
+            |name: &Bytes| moment.course(&self.name_of(name)).filter(|_| target.wants(name));
+        let begin = |image: &Image| {
+            course_of(&image.name).into_iter().for_each(|it| images.begin(it, image));
+        };
+        self.base.verify_each(begin).await?;
+        let add = |_, record: FeedRecord| {
+            if let Some(course) =
+                course_of(&record.partition).filter(|_| self.is_own(&record, target))
+            {
+                images.add(course, record);
+            }
+        };
+        self.visit(moment.last_file_ms + 1, progress, add).await?;
+        let own = |it: &&Course| it.name.keyspace == self.name && target.wants(&it.name.partition);
+        let (mut unsure, now) = (Vec::new(), admin.clock.now());
+        for course @ Course { name, .. } in moment.courses().iter().filter(own) {
+            let Outcome { image, version, breaks } = images.finish(course, self.as_of_ms);
+            // No restore loads a match whose lifetime is over.
+            let is_over =
+                now.is_agreed && ends_at_ms(&name.partition).is_some_and(|it| it <= now.ms);
+            unsure.extend(breaks.iter().filter(|_| !is_over).map(|why| {
+                format!("the trail may lack changes of {name} from before that time, and gives its version {version}: {why}")
+            }));
+            self.changed.extend(image.map(|image| (name.partition.clone(), image)));
+        }
+        match (&self.present.zones, unsure.len()) {
+            (None, count @ 1..) => self.doubt(format!(
+                "this cluster does not have {}, so nothing shows that the trail has the last changes of {count} partitions",
+                self.manifest().address()
+            )),
+            _ => self.doubts.extend(unsure),
+        }
+        Ok(())
+    }
+
+    /// Its players may have moved since the backup, or it may be new.
+    fn place(&self, mut image: Image) -> Image {
+        let zones = self.present.zones.as_ref().and_then(|it| it.get(&image.name));
+        if let Some(zone) = zones.filter(|it| !it.contains(&image.zone)).and_then(|it| it.first()) {
+            (image.zone, image.site) = (zone.clone(), String::new());
+        }
+        image
+    }
+}
+
+impl Supply for Past {
+    fn about(&self) -> About {
+        let name = format!("{} as of {}", self.name, timestamp(self.as_of_ms));
+        About { name, doubts: self.doubts.clone(), ..self.base.about() }
+    }
+
+    fn images(&self) -> impl Stream<Item = Result<Image>> {
+        let same =
+            self.base.read_all().try_filter(|it| ready(!self.changed.contains_key(&it.name)));
+        let changed = self.changed.values().filter(|it| !it.is_deleted).cloned().map(Ok);
+        same.chain(stream::iter(changed)).map_ok(|it| self.place(it))
+    }
+
+    async fn erasures(&self) -> Result<Erasures> {
+        self.base.erasures().await
+    }
+
+    fn later_trades(&self, partition: &Bytes) -> &[String] {
+        self.later_trades.get(partition).map_or(&[], Vec::as_slice)
+    }
+}
+
+/// A partition answers only while no trade holds a key to change it.
+async fn now_of(source: &Source<'_>) -> Result<Now, Error> {
+    let first_version = source.changes(u64::MAX, TransferKey::PREFIX, 0).await?.first_version;
+    let page = source.end().await?;
+    let summary = page.summary.unwrap_or_default();
+    let (version, expires_at_ms) = (summary.version, summary.expires_at_ms);
+    Ok(Now::Is { version, first_version, is_deleted: page.deleted, expires_at_ms })
+}
+
+/// Waits for a recorder to reach the present. Returns whether any lag put it past the moment that is now `age` old.
+pub(super) async fn await_lag(
+    age: Duration,
+    mut lag: impl AsyncFnMut() -> Option<Duration>,
+) -> bool {
+    let (began, mut patience, mut is_past) = (Instant::now(), RECORDER_TIME, false);
+    loop {
+        let waited = began.elapsed();
+        match lag().await {
+            Some(lag) if lag <= waited => return true,
+            Some(lag) => is_past |= lag <= waited + age,
+            None => patience = RECORDER_TIME_IN_TROUBLE,
+        }
+        if waited > patience {
+            return is_past;
+        }
+        sleep(PAUSE).await;
+    }
+}

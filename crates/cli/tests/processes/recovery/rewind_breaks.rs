@@ -1,0 +1,162 @@
+//! What a rewind makes of a trail, or of a backup, that does not lead to its moment.
+
+use std::fs;
+use std::path::PathBuf;
+
+use edgeward_backup::{timestamp, unix_ms};
+use edgeward_client::Transaction;
+
+use super::issued::HOUR;
+use super::rewind::quiet_moment;
+use super::text;
+use crate::support::{TestCluster, until};
+
+fn rewind(time: &str) -> String {
+    format!("restore backups --as-of {time} --overwrite --delete-others")
+}
+
+fn list(folder: PathBuf) -> impl Iterator<Item = PathBuf> {
+    fs::read_dir(folder).into_iter().flatten().map(|it| it.unwrap().path())
+}
+
+impl TestCluster {
+    fn in_trail(&self) -> impl Iterator<Item = PathBuf> {
+        let is_trail = |it: &PathBuf| it.to_string_lossy().ends_with("-followed");
+        list(self.folder().join("backups")).filter(is_trail).flat_map(list)
+    }
+
+    fn until_noted_as_passed(&self, time: &str) {
+        let until_ms = |it: PathBuf| {
+            let name = it.file_name()?.to_str()?.strip_prefix("passed.")?;
+            name.split('.').nth(1)?.parse().ok()
+        };
+        until("the recorder notes that it is past", || {
+            self.in_trail().filter_map(until_ms).any(|it| *timestamp(it) > *time)
+        });
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_rewind_reaches_before_a_lost_zone_only_as_far_as_the_recorder_had_come() {
+    let cluster = TestCluster::running(4, &[]);
+    let ada = cluster.client_at("z3-s0").await.partition("local", "ada");
+    let (recorder, backup) = cluster.follow_all(&["local"]);
+    ada.put("gold", "1").await.unwrap();
+    let saved = quiet_moment().await;
+    cluster.until_noted_as_passed(&saved);
+    drop(recorder);
+    ada.put("gold", "2").await.unwrap();
+    let unsaved = quiet_moment().await;
+    cluster.zone("z3").into_iter().for_each(|node| cluster.kill(node).unwrap());
+    let (_recorder, _) = cluster.follow_all(&["local"]);
+    cluster.run(&format!("lost restore z3 --from {backup} --confirm z3"));
+    cluster.run_to_last("cluster drain z3");
+    cluster.run_to_last("cluster remove z3");
+
+    let risks = cluster.risks(&rewind(&unsaved));
+    assert!(risks.iter().any(|it| it.contains("local/ada") && it.contains("lost")), "{risks:?}");
+    let ada = cluster.client_at("z0-s0").await.partition("local", "ada");
+    ada.put("gold", "3").await.unwrap();
+    cluster.run(&rewind(&saved));
+    assert_eq!(text(&ada, "gold").await.unwrap(), "1");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_file_that_had_the_whole_life_of_a_partition_is_missed() {
+    let cluster = TestCluster::running(1, &[]);
+    let client = cluster.client().await;
+    let [ada, guest] = ["ada", "guest"].map(|it| client.partition("local", it));
+    let (recorder, _) = cluster.follow_all(&["local"]);
+    drop(recorder);
+    guest.put("gold", "5").await.unwrap();
+    let moment = quiet_moment().await;
+    guest.delete_partition().await.unwrap();
+    let (_recorder, _) = cluster.follow_all(&["local"]);
+    cluster.until_followed();
+    let files = Vec::from_iter(cluster.in_trail().flat_map(list));
+    ada.put("gold", "1").await.unwrap();
+    cluster.until_followed();
+    let dry_run = format!("{} --dry-run", rewind(&moment));
+    assert_eq!(cluster.run(&dry_run)["loaded"], 1);
+    files.iter().for_each(|it| fs::remove_file(it).unwrap());
+    let risks = cluster.risks(&dry_run);
+    assert!(risks.iter().any(|it| it.ends_with("is missing")), "{risks:?}");
+    cluster.refused(&format!("backup verify {}", cluster.backups("followed")[0]), "is missing");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn what_leaves_no_keys_is_no_doubt_and_an_empty_match_comes_back() {
+    let cluster = TestCluster::running(1, &[]);
+    let client = cluster.client().await;
+    let [gone, guest] = ["gone", "guest"].map(|it| client.partition("local", it));
+    gone.put("gold", "1").await.unwrap();
+    gone.delete_partition().await.unwrap();
+    guest.put("gold", "1").await.unwrap();
+    let (recorder, _) = cluster.follow_all(&["local"]);
+
+    // The trail has the expiry, and misses that it is called off.
+    guest.expire(Some(HOUR)).await.unwrap();
+    cluster.until_followed();
+    let first = quiet_moment().await;
+    drop(recorder);
+    let group = cluster.run("keyspace list")["keyspaces"][0]["feed"]["groups"][0].clone();
+    cluster.run(&format!("keyspace alter local --no-feed {}", group.as_str().unwrap()));
+    guest.expire(None).await.unwrap();
+    let unfollowed = quiet_moment().await;
+    let (_recorder, _) = cluster.follow_all(&["local"]);
+    until("the new span has a backup", || cluster.backups("complete").len() == 2);
+    let risks = cluster.risks(&rewind(&unfollowed));
+    assert!(risks.iter().any(|it| it.contains("lost its group")), "{risks:?}");
+    cluster.run(&format!("restore backups --as-of {first} --into copy --accept-loss --dry-run"));
+
+    let issue = async || client.issue("local", HOUR, Transaction::new()).await.unwrap().partition;
+    let lobby = issue().await;
+    let moment = quiet_moment().await;
+    let later = issue().await;
+    lobby.put("player", "ada").await.unwrap();
+    assert_eq!(cluster.run(&rewind(&moment))["loaded"], 2);
+    assert_eq!(text(&lobby, "player").await, None);
+    lobby.put("player", "bob").await.unwrap();
+    assert!(later.put("player", "bob").await.is_err());
+    let exported = cluster.operator("export local").output().unwrap();
+    let lines = String::from_utf8_lossy(&exported.stdout);
+    let own = Vec::from_iter(lines.lines().filter(|it| it.contains("guest")));
+    assert!(!own.is_empty() && !own.concat().contains("expires_at_ms"), "{lines}");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_later_backup_of_a_replaced_edition_is_no_start() {
+    let cluster = TestCluster::running(1, &[]);
+    let eve = cluster.client().await.partition("local", "eve");
+    eve.put("gold", "100").await.unwrap();
+    let (_recorder, backup) = cluster.follow_all(&["local"]);
+    eve.put("gold", "3000000").await.unwrap();
+    cluster.run(&format!("restore {backup} --overwrite --delete-others"));
+    until("the new edition is backed up", || cluster.backups("complete").len() == 2);
+    let second = unix_ms() / 1000 + 1;
+    until("its name will be the latest", || unix_ms() / 1000 > second);
+    cluster.run("backup create local@0 --to backups");
+    let moment = quiet_moment().await;
+    eve.put("gold", "90").await.unwrap();
+    cluster.run(&rewind(&moment));
+    assert_eq!(text(&eve, "gold").await.unwrap(), "100");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_new_cluster_reaches_the_past_of_the_one_that_it_replaces() {
+    let (old, new) = (TestCluster::running(1, &[]), TestCluster::running(1, &[]));
+    let (recorder, _) = old.follow_all(&["local"]);
+    let ada = old.client().await.partition("local", "ada");
+    ada.put("gold", "100").await.unwrap();
+    let moment = quiet_moment().await;
+    ada.put("gold", "0").await.unwrap();
+    old.until_followed();
+    drop(recorder);
+    fs::rename(old.folder().join("backups"), new.folder().join("backups")).unwrap();
+    let (_recorder, _) = new.follow_all(&["local"]);
+    let risks = new.risks(&rewind(&moment));
+    assert!(risks.iter().any(|it| it.contains("only of another cluster")), "{risks:?}");
+    new.run(&format!("{} --accept-loss", rewind(&moment)));
+    let ada = new.client().await.partition("local", "ada");
+    assert_eq!(text(&ada, "gold").await.unwrap(), "100");
+}
