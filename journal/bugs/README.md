@@ -137,6 +137,14 @@ Partitions that stopped serving although their disks were there.
 
 ## Answers
 
+- [A thawed leader left writes out of a new feed](a-feed-that-a-thawed-leader-missed.md)
+- [One player's timer replaced another's](two-players-one-timer.md)
+- [A deposed leader gave out cancelled timers and erased values](what-a-deposed-leader-gave.md)
+- [A feed's batch was too large to be taken, or too small to keep up](batches-that-no-client-took.md)
+- [Due timers starved behind others](timers-that-starved.md)
+- [A prompt group got a gap for an idle group's backlog](the-wrong-group-lost.md)
+- [A node that had missed a change of the catalog refused for good, or listed nothing](refusals-by-an-old-level.md)
+- [A timer of 30 s came after 0.8 s](a-timer-by-a-guessed-time.md)
 - [A watcher lost its changes to a guessed time](changes-kept-by-a-guess.md), and deletions had wrong dates.
 - [A backup took a final deadline for a provisional one](a-deadline-that-a-backup-guessed.md)
 Writes that applied twice, and answers that were false.
@@ -161,6 +169,7 @@ Writes that applied twice, and answers that were false.
 
 ## Access
 
+- [A key that could only read took the backup's changes](a-reading-key-took-a-feed.md)
 Tokens that had ended, and clients that could stop a node.
 
 - [Tokens that had ended were served](ended-tokens.md): late bodies, a node that was starting, and slow clocks.

@@ -64,6 +64,8 @@ pub enum Effect {
     Backlog(Option<Backlog>),
     /// Whether it leads and has timers, of which some may be new. `None` if only a page can tell.
     Timers(Option<bool>),
+    /// A quorum has confirmed its lead, as a [`crate::Claim`] needed.
+    Confirmed,
     /// It has taken the lead, and a [`Self::Backlog`] is to follow.
     UnseenBacklog {
         /// Whether the last leader gave it up, and so speaks for it a little longer.

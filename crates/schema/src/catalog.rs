@@ -331,6 +331,11 @@ impl Catalog {
         self.fences.iter().any(|it| it.catalog_version > catalog_version)
     }
 
+    /// Whether a leader with that older catalog might leave a change out of a feed.
+    pub fn has_any_feed_since(&self, catalog_version: u64) -> bool {
+        self.feeds.values().any(|it| it.revision > catalog_version)
+    }
+
     /// Whether `node` should take up `other` in place of this catalog.
     pub fn is_superseded_by(&self, other: &Self, node: NodeId) -> bool {
         self.is_before(other) && other.topology.node(node).is_some()

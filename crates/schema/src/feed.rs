@@ -14,11 +14,13 @@ use serde::{Deserialize, Serialize};
 
 /// Every partition's head has a position for each.
 pub const MAX_GROUPS: usize = 16;
-/// The most partitions that one batch tells of.
+/// The most that a consumer is sent at once, unless it is one record. A stock gRPC client takes 4 MiB.
+pub const MAX_REPLY_BYTES: usize = (4 << 20) - (16 << 10);
+/// The most stretches in one batch.
 pub const MAX_BATCH_PARTITIONS: usize = 4096;
 /// The most queues of one keyspace that can have workers at once. A node looks at each when a timer is put.
 pub const MAX_QUEUES: usize = 64;
-/// The most timers in one answer, and the most of one partition's queue that are lent at once.
+/// The most timers in one answer.
 pub const MAX_TIMERS_LENT: usize = 1024;
 
 /// The settings of a feed. It has at least one group.
@@ -143,7 +145,12 @@ impl Receipt {
 
     /// About how much memory it takes.
     pub fn size(&self) -> usize {
-        let key = |it: &Position| if let Owed::From(key) = &it.owed { key.len() } else { 0 };
-        self.0.iter().map(|it| size_of_val(it) + key(&it.1)).sum()
+        self.0.iter().map(|it| Self::entry_bytes(&it.1)).sum()
+    }
+
+    /// The same for one partition's position. It is no larger when it is encoded.
+    pub fn entry_bytes(position: &Position) -> usize {
+        let key = if let Owed::From(key) = &position.owed { key.len() } else { 0 };
+        size_of::<(PartitionId, Position)>() + key
     }
 }

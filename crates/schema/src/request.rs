@@ -577,18 +577,17 @@ impl Failure {
 }
 
 impl Request {
-    /// Names the author of a write or a trade, if a feed will tell of it. It must still have its client's ID.
+    /// Names the author of a write or a trade, for a feed. It must still have its client's ID.
+    /// Only the leader's catalog is sure to have that feed, so it is the leader that leaves the name out.
     #[inline]
     pub fn name_author(&mut self, subject: &str, catalog: &Catalog) {
-        let has_feed = |address: &Address| catalog.feed(address.keyspace()).is_some();
         let author = |id| Some(Arc::new(Author { id, subject: subject.into() }));
         match &mut self.operation {
-            Operation::Write { id, body } if has_feed(&self.address) => {
-                body.set_author(author(*id));
-            }
+            _ if catalog.level < crate::Level::FOURTH => {}
+            Operation::Write { id, body } => body.set_author(author(*id)),
             Operation::Trade(trade) => {
-                let fed = trade.parts.iter_mut().filter(|it| has_feed(&it.address));
-                fed.for_each(|it| it.body.set_author(author(trade.id)));
+                let author = author(trade.id);
+                trade.parts.iter_mut().for_each(|it| it.body.set_author(author.clone()));
             }
             _ => {}
         }

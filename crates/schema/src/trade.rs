@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
 use edgeward_store::limits::{MAX_SMALL_TRADE_BYTES, MAX_TRADE_BYTES, MAX_TRADE_PARTS};
-use edgeward_store::{Level, Party, Rejection, RequestId};
+use edgeward_store::{Body, Level, Party, Rejection, RequestId};
 
 use crate::issued::IssuedName;
 use crate::request::{Trade, TradePart};
@@ -41,11 +41,7 @@ pub fn check(trade: &Trade, level: Level) -> Result<(), Rejection> {
     if partitions.len() != trade.parts.len() || !(1..=MAX_TRADE_PARTS).contains(&partitions.len()) {
         return Err(Rejection::BadParts { limit: MAX_TRADE_PARTS as u64 });
     }
-    let limit = if level >= Level::FOURTH { MAX_TRADE_BYTES } else { MAX_SMALL_TRADE_BYTES };
-    if trade.size() > limit {
-        let (size, limit) = (trade.size() as u64, limit as u64);
-        return Err(Rejection::TransactionTooLarge { size, limit });
-    }
+    check_size(trade, level)?;
     trade.parts.iter().try_for_each(|TradePart { address, body, .. }| {
         // That ID's result there is the first write's, even if this is yet to come.
         if IssuedName::parse(address.name()).is_some_and(|name| name.id == trade.id) {
@@ -54,6 +50,13 @@ pub fn check(trade: &Trade, level: Level) -> Result<(), Rejection> {
         let is_allowed = body.is_transaction() && **address.keyspace() != *SYSTEM_KEYSPACE;
         if is_allowed { body.check() } else { Err(Rejection::Malformed) }
     })
+}
+
+/// The one check whose limit rises with the level.
+pub fn check_size(trade: &Trade, level: Level) -> Result<(), Rejection> {
+    let limit = if level >= Level::FOURTH { MAX_TRADE_BYTES } else { MAX_SMALL_TRADE_BYTES };
+    let (size, limit) = (trade.size() as u64, limit as u64);
+    (size <= limit).then_some(()).ok_or(Rejection::TransactionTooLarge { size, limit })
 }
 
 /// Whether the decider that its caller has chosen, if any, is a part whose decision outlasts every hold.
@@ -68,7 +71,9 @@ pub fn has_lasting_decider(trade: &Trade) -> bool {
 /// A chosen decider counts. Every other part is marked before a decision, so of two calls that choose
 /// differently each finds the other's mark or result in its own decider, and at most one applies.
 pub fn fingerprint(trade: &Trade) -> u64 {
-    let mut parts = Vec::from_iter(trade.parts.iter().map(|it| (it.address.id(), it.body.clone())));
+    let shared = |body: &Body| body.as_shared(trade.id, trade.sender).unwrap_or(body.clone());
+    let mut parts =
+        Vec::from_iter(trade.parts.iter().map(|it| (it.address.id(), shared(&it.body))));
     parts.iter_mut().for_each(|(_, body)| body.set_author(None));
     let hash = blake3::hash(&match trade.decider {
         None => encode(&parts),

@@ -182,7 +182,7 @@ impl Body {
         self.2 = author;
     }
 
-    /// `None` unless a feed was to tell of it.
+    /// `None` unless a client made it. A log has it only for a feed.
     pub fn author(&self) -> Option<&Author> {
         self.2.as_deref()
     }
@@ -195,6 +195,14 @@ impl Body {
     /// The same for every attempt at one write, whoever sends it.
     pub fn fingerprint(&self) -> u64 {
         xxhash_rust::xxh3::xxh3_64(&self.0)
+    }
+
+    /// What it would be under the shared ID, if it names a [timer](crate::timers) after this private one.
+    pub fn as_shared(&self, id: RequestId, sender: Option<Sender>) -> Option<Self> {
+        match crate::timers::as_shared(&self.0, id, sender) {
+            std::borrow::Cow::Borrowed(_) => None,
+            std::borrow::Cow::Owned(bytes) => Some(Self(bytes.into(), self.1, self.2.clone())),
+        }
     }
 
     /// Checks that it is a write within the limits, as it is if it came from [`Body::encode`].

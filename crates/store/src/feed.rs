@@ -20,6 +20,8 @@ use crate::{Edit, Item, Version};
 pub struct Backlog {
     /// That of its last record.
     pub last: Point,
+    /// It keeps the records after this point. To shed them costs only the groups that are no further.
+    pub oldest: Point,
     /// The size of the records.
     pub bytes: u32,
     /// No group lacks a record from before this time.
@@ -210,6 +212,13 @@ impl Stretch {
         self.changes.len() + items.map(|it| it.key.len() + it.value.len() + 16).sum::<usize>()
     }
 
+    /// How many records it has.
+    pub fn count(&self) -> usize {
+        let mut changes = Cursor(&self.changes);
+        let changes = std::iter::from_fn(|| Point::read(&mut changes).and(changes.string()));
+        changes.count() + usize::from(self.gap.is_some()) + usize::from(self.page.is_some())
+    }
+
     /// In order. `None` if they are malformed.
     pub fn records(self) -> Option<Vec<Record>> {
         let bare = |point, event| {
@@ -241,6 +250,17 @@ impl Stretch {
         }));
         Some(records)
     }
+}
+
+/// Where a group is that has a stretch's records up to the one at `point`, and lacks the `rest` before `through`.
+pub fn position_before(rest: &[Record], point: Point, through: &Position) -> Position {
+    let owed = rest.iter().find_map(|it| match &it.event {
+        Event::Change(..) | Event::Settings => None,
+        Event::Page(page) => Some(Owed::From(page.start.clone())),
+        // That record will say what is owed, before any keys are given.
+        _ => Some(Owed::From(Bytes::new())),
+    });
+    Position { point, owed: owed.unwrap_or_else(|| through.owed.clone()) }
 }
 
 fn decode_record(point: Point, bytes: &[u8]) -> Option<Record> {

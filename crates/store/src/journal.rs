@@ -110,7 +110,8 @@ impl Journal {
     /// `None` once every group has everything.
     pub(crate) fn backlog(&self) -> Option<Backlog> {
         let since_ms = self.behind().map(|(_, since_ms)| since_ms).min()?;
-        Some(Backlog { last: self.last, bytes: self.records.size() as u32, since_ms })
+        let (oldest, bytes) = (self.records.oldest(), self.records.size() as u32);
+        Some(Backlog { last: self.last, oldest, bytes, since_ms })
     }
 
     /// The groups that lack something, each with a time before which it lacks nothing.

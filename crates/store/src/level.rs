@@ -54,6 +54,11 @@ impl Level {
         self >= Self::FIFTH
     }
 
+    /// Whether a player's [timers](crate::timers) are named after its private request ID.
+    pub fn has_private_timers(self) -> bool {
+        self >= Self::FIFTH
+    }
+
     /// The reverse of [`Level::new`].
     pub fn number(self) -> u32 {
         u32::from(self.above_first) + 1

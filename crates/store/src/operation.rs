@@ -18,6 +18,8 @@ impl RequestId {
     /// For a write of the system's own that may safely apply twice. Its result is not remembered, so
     /// nothing that a partition has forgotten refuses it. Servers take it from no client.
     pub const REPEATABLE: Self = Self((1 << 80) - 1);
+    /// Where a UUID has its version. An ID that is private to a [`Sender`] has all of these set, which no UUID has.
+    pub const PRIVATE_BITS: u128 = 0xf << 76;
 
     /// An ID issued at `unix_ms`, made unique by the low 80 bits of `random`.
     pub fn new(unix_ms: u64, random: u128) -> Self {
@@ -27,6 +29,12 @@ impl RequestId {
     /// When it was issued, in milliseconds since 1970.
     pub fn issued_ms(self) -> u64 {
         (self.0 >> 80) as u64
+    }
+
+    /// Whether it has all the [`Self::PRIVATE_BITS`].
+    #[inline]
+    pub fn is_private(self) -> bool {
+        self.0 & Self::PRIVATE_BITS == Self::PRIVATE_BITS
     }
 }
 

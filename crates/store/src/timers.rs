@@ -1,10 +1,16 @@
 //! **A timer is a key, `~wake/QUEUE/TIME-NAME`, and is due once that time has come.** Deleting it acknowledges it.
 //!
-//! So no command knows of timers, and transactions, trades, backups and feeds treat them as they do any key.
+//! So transactions, trades, backups and feeds treat timers as they do any key.
+//!
+//! **A timer belongs to one request of one subject:** its name has the ID under which the partition remembers that
+//! request. A retry may bear the [other ID](Sender), so two writes are compared as if both had the shared one.
+
+use std::borrow::Cow;
 
 use bytes::Bytes;
 
-use crate::{Item, RequestId};
+use crate::body::{ActionView, PutView, WriteView};
+use crate::{Item, RequestId, Sender};
 
 /// How every timer's key begins.
 pub const PREFIX: &str = "~wake/";
@@ -14,6 +20,19 @@ pub const MAX_PAYLOAD_BYTES: usize = crate::leaf::MAX_SMALL_VALUE_BYTES;
 pub const MAX_DELAY_MS: u64 = 3653 * 86_400_000;
 /// Times have this many digits, so that keys are in their order.
 const DIGITS: usize = 13;
+
+/// Which of a partition's timers to look at.
+#[derive(Clone, Copy, Debug)]
+pub struct Search<'a> {
+    /// Its name.
+    pub queue: &'a str,
+    /// Those up to this time are due.
+    pub now_ms: u64,
+    /// Due ones up to this key are passed over.
+    pub after: Option<&'a [u8]>,
+    /// The most due ones to give.
+    pub limit: usize,
+}
 
 /// What a partition has in one queue.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -31,19 +50,51 @@ pub struct Sight {
 /// For the action at this place in a request. Every attempt at the request gives the same.
 pub fn key(queue: &str, delay_ms: u64, (id, place): (RequestId, usize)) -> Bytes {
     let due_ms = id.issued_ms().saturating_add(delay_ms);
-    format!("{PREFIX}{queue}/{due_ms:0DIGITS$}-{:032x}-{place:03}", id.0).into()
+    format!("{PREFIX}{queue}/{due_ms:0DIGITS$}-{}-{place:03}", spell(id)).into()
+}
+
+fn spell(id: RequestId) -> String {
+    format!("{:032x}", id.0)
+}
+
+/// The write as a server would have sent it. It is borrowed unless it names a timer after a private `id`.
+#[inline]
+pub(crate) fn as_shared(body: &[u8], id: RequestId, sender: Option<Sender>) -> Cow<'_, [u8]> {
+    let mut shared = Cow::Borrowed(body);
+    let Some(sender) = sender.filter(|_| id.is_private()) else { return shared };
+    for action in WriteView::steps(body).1 {
+        if let ActionView::Put(PutView { key, .. }) = action
+            && let Some(name) = id_in(key).filter(|it| *it == spell(id).as_bytes())
+        {
+            let at = name.as_ptr().addr() - body.as_ptr().addr();
+            shared.to_mut()[at..][..name.len()].copy_from_slice(spell(sender.other_id).as_bytes());
+        }
+    }
+    shared
+}
+
+/// The place in a timer's key where its request's ID is spelt.
+fn id_in(key: &[u8]) -> Option<&[u8]> {
+    after_queue(key)?.get(DIGITS + 1..)?.get(..32)
+}
+
+fn after_queue(key: &[u8]) -> Option<&[u8]> {
+    let rest = key.strip_prefix(PREFIX.as_bytes())?;
+    Some(&rest[rest.iter().position(|it| *it == b'/')? + 1..])
 }
 
 /// `None` if the key is no timer's.
 pub fn due_ms(key: &[u8]) -> Option<u64> {
-    let rest = key.strip_prefix(PREFIX.as_bytes())?;
-    let time = &rest[rest.iter().position(|it| *it == b'/')? + 1..];
-    str::from_utf8(time.get(..DIGITS)?).ok()?.parse().ok()
+    str::from_utf8(after_queue(key)?.get(..DIGITS)?).ok()?.parse().ok()
 }
 
-/// A queue's due timers lie between the first two, and its others between the last two.
-pub(crate) fn bounds(queue: &str, now_ms: u64) -> [String; 3] {
-    let now_ms = now_ms.min(10_u64.pow(DIGITS as u32) - 2);
-    ["0".into(), format!("{:0DIGITS$}", now_ms + 1), ":".into()]
-        .map(|time: String| format!("{PREFIX}{queue}/{time}"))
+impl Search<'_> {
+    /// The due timers that it wants lie between the first two, and those that are not due between the last two.
+    pub(crate) fn bounds(self) -> [Vec<u8>; 3] {
+        let now_ms = self.now_ms.min(10_u64.pow(DIGITS as u32) - 2);
+        let [first, now, end] = ["0".into(), format!("{:0DIGITS$}", now_ms + 1), ":".into()]
+            .map(|time: String| format!("{PREFIX}{}/{time}", self.queue).into_bytes());
+        let start = self.after.map_or(first, |key| [key, &[0]].concat().min(now.clone()));
+        [start, now, end]
+    }
 }

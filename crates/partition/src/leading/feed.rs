@@ -4,13 +4,16 @@
 //! to have them.** An election may keep one entry and lose the one before. Terms never give way to earlier ones.
 
 use bytes::Bytes;
+use edgeward_cluster::{Instant, View};
+use edgeward_paxos::Ballot;
 use edgeward_schema::Answer;
 use edgeward_schema::feed::Batch;
 use edgeward_schema::issued::is_registry;
 use edgeward_store::feed::{GroupId, Position, Stretch, Terms, Update, pin_in};
-use edgeward_store::timers::Sight;
+use edgeward_store::timers::{Search, Sight};
 use edgeward_store::{Command, Party, State};
 
+use super::Leading;
 use crate::core::Core;
 use crate::effect::Effect;
 use crate::env::Env;
@@ -18,6 +21,7 @@ use crate::residency;
 
 /// A leader, as its shard's feeds use it.
 pub struct Feeder<'a> {
+    leading: &'a mut Leading,
     core: &'a mut Core,
     /// Whether its generation stands.
     is_sure: bool,
@@ -28,13 +32,64 @@ pub struct Feeder<'a> {
 pub enum NotNow {
     /// [`crate::Input::PagesRead`] follows, unless its state is damaged.
     Reading,
-    /// Its generation may have been replaced, or it has no room.
+    /// Its generation may have been replaced, it may lack a commit, or it has no room or no quorum.
     Busy,
 }
 
+/// That a node still led at some time. It comes with all that a [`Feeder`] reads, which must not leave the node
+/// until [`Feeder::confirm`] has upheld this: see [`super::reads`].
+#[derive(Clone, Copy, Debug)]
+#[must_use]
+pub struct Claim {
+    ballot: Ballot,
+    since: Instant,
+}
+
+impl Claim {
+    /// One that is upheld only if both would be. A node's ballots only rise, so an earlier one that differs is lost.
+    pub fn and(self, later: Self) -> Self {
+        Self { since: self.since.max(later.since), ..self }
+    }
+}
+
+/// What has become of a [`Claim`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Standing {
+    /// What was read may be given out.
+    Upheld,
+    /// [`Effect::Confirmed`] follows if all goes well.
+    Pending,
+    /// What was read must be dropped.
+    Lost,
+}
+
 impl<'a> Feeder<'a> {
-    pub(crate) fn new(core: &'a mut Core, is_sure: bool) -> Self {
-        Self { core, is_sure }
+    pub(crate) fn new(leading: &'a mut Leading, core: &'a mut Core, view: View) -> Self {
+        Self { is_sure: leading.is_sure(core, view), leading, core }
+    }
+
+    /// Asks a quorum, unless one has answered since the claim's time.
+    pub fn confirm(&mut self, Claim { ballot, since }: Claim, env: &mut Env) -> Standing {
+        if ballot != self.core.leader().ballot() || !self.is_sure || self.is_stuck() {
+            Standing::Lost
+        } else if self.leading.reads.has_led_since(since, self.core, env) {
+            Standing::Upheld
+        } else {
+            Standing::Pending
+        }
+    }
+
+    fn is_stuck(&self) -> bool {
+        self.leading.placement.stuck_since().is_some()
+    }
+
+    /// For what is about to be read.
+    fn claim(&mut self, since: Instant, env: &mut Env) -> Result<Claim, NotNow> {
+        let may_read = self.is_sure && self.core.is_current() && !self.is_stuck();
+        let claim = Claim { ballot: self.core.leader().ballot(), since };
+        // Pages that have arrived are dropped unless they are asked for again, so its own reads must not keep it out.
+        let is_admitted = may_read && (env.disk().is_waiting() || residency::admit(self.core, env));
+        is_admitted.then_some(claim).ok_or(NotNow::Busy)
     }
 
     /// Its edition and its name.
@@ -46,15 +101,14 @@ impl<'a> Feeder<'a> {
         }
     }
 
-    /// See [`State::stretch`]. What is applied is committed, so this needs no quorum.
+    /// See [`State::stretch`]. It is for a poll that came at `asked_at`.
     pub fn stretch(
         &mut self,
         reader: (GroupId, Option<&Position>),
+        asked_at: Instant,
         env: &mut Env,
-    ) -> Result<Option<Stretch>, NotNow> {
-        if !self.is_sure || !residency::admit(self.core, env) {
-            return Err(NotNow::Busy);
-        }
+    ) -> Result<Option<(Stretch, Claim)>, NotNow> {
+        let claim = self.claim(asked_at, env)?;
         let (content, replica) = self.core.content_mut();
         if !content
             .preload(replica, env, |state, _, pages| state.preload_for_stretch(reader, pages))
@@ -63,14 +117,12 @@ impl<'a> Feeder<'a> {
         }
         let stretch = self.core.with_state(env, |state, pages| state.stretch(reader, pages));
         residency::give_back_if_crowded(self.core, env);
-        stretch.ok_or(NotNow::Reading)
+        Ok(stretch.ok_or(NotNow::Reading)?.map(|it| (it, claim)))
     }
 
-    /// See [`State::timers`].
-    pub fn timers(&mut self, search: (&str, u64, usize), env: &mut Env) -> Result<Sight, NotNow> {
-        if !self.is_sure || !residency::admit(self.core, env) {
-            return Err(NotNow::Busy);
-        }
+    /// See [`State::timers`]. A poll waits for long, and a timer may have been cancelled meanwhile, so the claim is for now.
+    pub fn timers(&mut self, search: Search, env: &mut Env) -> Result<(Sight, Claim), NotNow> {
+        let claim = self.claim(env.now(), env)?;
         let (content, replica) = self.core.content_mut();
         if !content.preload(replica, env, |state, _, pages| state.preload_for_timers(search, pages))
         {
@@ -78,7 +130,7 @@ impl<'a> Feeder<'a> {
         }
         let sight = self.core.with_state(env, |state, pages| state.timers(search, pages));
         residency::give_back_if_crowded(self.core, env);
-        sight.ok_or(NotNow::Reading)?.ok_or(NotNow::Busy)
+        Ok((sight.ok_or(NotNow::Reading)?.ok_or(NotNow::Busy)?, claim))
     }
 
     /// Whether the group may have acknowledged nothing of this generation.

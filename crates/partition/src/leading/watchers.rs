@@ -142,6 +142,15 @@ impl Watched {
     }
 }
 
+/// Whether all that this watcher can be told has yet to be proposed, so that its commit will confirm the lead.
+///
+/// Any other is confirmed like a read. A first mark must not be from before an acknowledged write, a watcher that is
+/// ahead must not be refused by a leader that is behind, and a later leader may have erased the old changes.
+pub(super) fn awaits_only_news(after: Version, core: &Core) -> bool {
+    core.content().cached().is_some_and(|it| it.version() == after)
+        && core.log().last() == core.log().applied()
+}
+
 /// Returns whether the watcher is done with.
 fn answer(
     watcher: &mut Watcher,

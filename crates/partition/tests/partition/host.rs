@@ -187,6 +187,10 @@ impl Host {
         while self.finish_reads() {}
     }
 
+    pub(crate) fn now(&self) -> Instant {
+        self.cluster.view().now()
+    }
+
     /// Lets time pass, and fires the timer.
     pub(crate) fn wait(&mut self, milliseconds: u64) {
         self.cluster.set_clock(clock(self.cluster.view().now() + ms(milliseconds)));
@@ -209,6 +213,20 @@ impl Host {
         self.cluster.header(Load { partitions: 1, ..Load::default() });
         (0..10).for_each(|_| self.cluster.on_thread_use(ThreadUse::Busy(ms(100))));
         self.requests.1 = Quota::new(1e6, self.cluster.view());
+    }
+
+    /// It has heard that every disk takes seconds to sync.
+    pub(crate) fn hear_of_slow_disks(&mut self) {
+        let load = Load { disk_wait_ms: 3000, ..Load::default() };
+        self.wait(1000);
+        for node in 1..3 {
+            let header = serving(member(node)).header(load);
+            let header = Header { sequence: 1, health: Health::Well, ..header };
+            self.cluster.monitor(header.from.node, Pace::Fast);
+            self.cluster.on_frame(&header, &[], Route::Direct);
+        }
+        self.cluster.header(load);
+        self.cluster.review_slow_disks(false);
     }
 
     /// Saves the state, and drops it and the applied slots from memory.

@@ -1,5 +1,6 @@
 //! Scripts for one partition's state machines: give an input, and look at the effects.
 
+mod deposed;
 mod disk;
 mod fences;
 mod group;

@@ -230,7 +230,7 @@ impl Caller {
         keyspaces: &mut Keyspaces,
         catalog: &Catalog,
     ) -> Result<(Admitted, Request), Error> {
-        super::timers::lower(&mut request, || self.handle.unix_ms(), catalog)?;
+        super::timers::lower(&mut request, self.token(), &self.handle, catalog)?;
         let mut group = 0;
         let (asked, request, issues) = match request {
             call::Request::Feed(call) => {

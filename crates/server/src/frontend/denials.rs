@@ -1,4 +1,4 @@
-//! Refusals that rest on this node's catalog: of a signing key, a site, a zone or a keyspace.
+//! Refusals that rest on this node's catalog: of a signing key, a site, a keyspace, a group or a level.
 //!
 //! **The rule: such a refusal is final only if the root has no newer catalog, in a read that began after the
 //! call came.** Otherwise another node may take the call, and the caller is told to try again.
@@ -36,10 +36,17 @@ struct Reading {
     next_at: Instant,
 }
 
-/// Whether a later catalog could take this refusal back.
+/// Whether a later catalog could take this refusal back. A final one is taken to, unless it is known to go by the call
+/// or the token alone. So a new refusal costs a read of the root at worst, and is never wrong.
 pub(super) fn rests_on_catalog(error: &Error) -> bool {
-    matches!(error.reason(), Reason::NoSuchKeyspace | Reason::NoSuchSite | Reason::NoSuchGroup)
-        || error.message == UNKNOWN_KEY
+    use Reason::*;
+    match error.reason() {
+        BadToken => error.message == UNKNOWN_KEY,
+        TokenExpired | TokenRevoked | Forbidden | Malformed | BadName | EmptyKey | KeyTooLarge
+        | ValueTooLarge | TooManySteps | TransactionTooLarge | RequestTooLarge | BadRequestId
+        | RequestIdFromFuture | RequestIdExpired => false,
+        _ => error.fate() == Fate::Refused,
+    }
 }
 
 /// What is said in place of such a refusal, if the root has not confirmed it.

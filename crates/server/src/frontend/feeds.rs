@@ -1,28 +1,38 @@
 //! Turns a consumer's call into a poll, and a node's batch into records.
+//!
+//! **The rule: a reply is cut by its size on the wire, and its receipt acknowledges only what it has.** It stays within
+//! [`MAX_REPLY_BYTES`], unless it is one record. The rest comes with a later poll.
+
+use std::collections::VecDeque;
 
 use bytes::Bytes;
 use edgeward_api::feed_record::{Event as Kind, Partner, Provisional};
 use edgeward_api::{self as api, Access, Error, Reason};
 use edgeward_node::edition::{number, public_name};
-use edgeward_node::feed::{Batch, Poll, Receipt};
+use edgeward_node::feed::{Batch, MAX_REPLY_BYTES, Poll, Receipt};
 use edgeward_node::{Address, Catalog, Failure, Operation, Request};
-use edgeward_store::feed::{Event, GroupId, OldValue, Point, Record, Settings};
+use edgeward_store::feed::{Event, GroupId, OldValue, Point, Record, Settings, position_before};
 use edgeward_store::{Change, Edit, Party};
 use edgeward_topology::NodeId;
+use prost::Message;
 
 use super::token::Token;
 use super::{answers, requests, timers};
 
 const DEFAULT_LEASE_MS: u32 = 10_000;
 const MAX_LEASE_MS: u32 = 3_600_000;
+/// The most that a record's tag and length take.
+const FIELD_BYTES: usize = 6;
 
-/// Acknowledging a change takes it from the group's other consumers, so reading the keyspace is not enough.
+/// Acknowledging a change takes it from the group's other consumers, so reading the keyspace is not enough,
+/// for the token or for the key that signed it.
 pub(super) fn check_access(call: &api::FeedRequest, token: Option<&Token>) -> Result<(), Error> {
-    let Some(claims) = token.filter(|it| it.rate().is_none()).map(Token::claims) else {
+    let Some(token) = token.filter(|it| it.rate().is_none()) else {
         let message =
             "a feed or a queue needs a token that covers whole keyspaces, and has no rate";
         return Err(Error::new(Reason::Forbidden, message));
     };
+    let claims = token.claims();
     let has = |access| claims.scope().check_keyspace(access, Some(&call.keyspace));
     if !call.queue.is_empty() {
         return has(Access::Write);
@@ -30,6 +40,13 @@ pub(super) fn check_access(call: &api::FeedRequest, token: Option<&Token>) -> Re
     has(Access::Read)?;
     if has(Access::Admin).is_err() && !claims.grant().feed_groups.contains(&call.group) {
         let message = format!("the token does not name the feed group {:.64}", call.group);
+        return Err(Error::new(Reason::Forbidden, message));
+    }
+    if !token.is_signed_by_admin_of(Some(&call.keyspace)) {
+        let message = format!(
+            "key {} may not grant a feed's groups: sign the token with one that has admin access to the keyspace",
+            token.key().id
+        );
         return Err(Error::new(Reason::Forbidden, message));
     }
     Ok(())
@@ -86,16 +103,12 @@ pub(super) fn response(
     may_read: impl Fn(&str) -> bool,
 ) -> Result<api::FeedResponse, Error> {
     let (loan, timers) = timers::given(std::mem::take(&mut batch.taken))?;
-    let receipt = match (batch.stretches.is_empty(), timers.is_empty()) {
-        (false, _) => batch.receipt().encode(group),
+    let (records, receipt) = cut(&mut batch, may_read);
+    let receipt = match (records.is_empty(), timers.is_empty()) {
+        (false, _) => receipt.encode(group),
         (_, false) => loan,
         _ => Bytes::new(),
     };
-    let mut records = Vec::new();
-    for (_, party, stretch) in batch.stretches.drain(..) {
-        let own = stretch.records().expect("a leader has read them from checked pages");
-        records.extend(own.into_iter().map(|it| record(it, &party, &may_read)));
-    }
     let covers = batch.covers.iter().copied().map(answers::number).collect();
     let (leader, Batch { waiting: waiting_partitions, kept_bytes, lag_ms, waiting_editions, .. }) =
         (leader.map(answers::number), batch);
@@ -110,6 +123,30 @@ pub(super) fn response(
         covers,
         timers,
     })
+}
+
+/// As many of the batch's records as a reply takes, and where they bring the group.
+fn cut(batch: &mut Batch, may_read: impl Fn(&str) -> bool) -> (Vec<api::FeedRecord>, Receipt) {
+    let (mut records, mut receipt, mut bytes) = (Vec::new(), Receipt::default(), 0);
+    for (id, party, stretch) in std::mem::take(&mut batch.stretches) {
+        let (through, mut given) = (stretch.through.clone(), None);
+        let own = stretch.records().expect("a leader has read them from checked pages");
+        let mut own = VecDeque::from(own);
+        bytes += Receipt::entry_bytes(&through);
+        while let Some(next) = own.front() {
+            let shown = record(next.clone(), &party, &may_read);
+            bytes += shown.encoded_len() + FIELD_BYTES;
+            if bytes > MAX_REPLY_BYTES && !records.is_empty() {
+                let rest = own.make_contiguous();
+                receipt.0.extend(given.map(|point| (id, position_before(rest, point, &through))));
+                return (records, receipt);
+            }
+            given = own.pop_front().map(|it| it.point);
+            records.push(shown);
+        }
+        receipt.0.push((id, through));
+    }
+    (records, receipt)
 }
 
 fn record(record: Record, party: &Party, may_read: impl Fn(&str) -> bool) -> api::FeedRecord {
@@ -184,5 +221,53 @@ fn partner(party: &Party, may_read: impl Fn(&str) -> bool) -> Partner {
             Partner { keyspace: public_name(&party.keyspace).into(), partition: party.name.clone() }
         }
         false => Partner::default(),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use edgeward_node::PartitionId;
+    use edgeward_store::feed::{Position, Terms, Update};
+    use edgeward_store::{
+        Action, Body, Clock, Command, MemoryPages, RequestId, Retention, State, Transaction,
+        Version, Write,
+    };
+
+    use super::*;
+
+    /// Each record of a few stored bytes repeats a long name. The first of them is a gap, so keys are owed throughout.
+    #[test]
+    fn replies_are_cut_on_the_wire_and_their_receipts_skip_nothing() {
+        const CHANGES: u64 = 30_000;
+        let (mut state, pages) =
+            (State::new(Version(0), Retention::default()), &mut MemoryPages::default());
+        let terms = Terms { revision: 1, groups: vec![1], has_old_values: false };
+        let feed =
+            |sheds| Command::Feed(Update { terms: terms.clone(), sheds, ..Update::default() });
+        let actions = vec![Action::Put { key: "k".into(), value: "v".into(), ttl_ms: None }];
+        let body =
+            Body::encode(&Write::Transaction(Transaction { conditions: vec![], actions })).unwrap();
+        let put = Command::Write { id: RequestId::REPEATABLE, body, clock: Clock::default() };
+        let first = [feed(false), put.clone(), feed(true)];
+        for command in first.into_iter().chain((1..CHANGES).map(|_| put.clone())) {
+            state.apply(&command.encode(), pages).unwrap();
+        }
+        let party = Party { keyspace: "local".into(), name: vec![b'n'; 256].into() };
+        let (mut told, mut acknowledged) = (Vec::new(), None::<Position>);
+        while acknowledged != Some(Position::at(Version(CHANGES).into())) {
+            let (mut batch, mut from) = (Batch::default(), acknowledged);
+            for _ in 0..3 {
+                let stretch = state.stretch((1, from.as_ref()), pages).unwrap().unwrap();
+                from = Some(stretch.through.clone());
+                batch.stretches.push((PartitionId(1, 1), party.clone(), stretch));
+            }
+            let reply = response((1, batch), None, |_| true).unwrap();
+            assert!(reply.encoded_len() < 4 << 20, "{} bytes", reply.encoded_len());
+            told.extend(reply.records.iter().map(|it| (it.event(), it.version)));
+            acknowledged = receipt(&reply.receipt, 1).unwrap().0.pop().map(|it| it.1);
+        }
+        let changes = (2..=CHANGES).map(|it| (Kind::Change, it));
+        let expected = [(Kind::Gap, 1)].into_iter().chain(changes).chain([(Kind::State, CHANGES)]);
+        assert!(told.into_iter().eq(expected));
     }
 }

@@ -9,7 +9,10 @@ use edgeward_node::{Catalog, edition};
 use edgeward_store::timers::{self, MAX_DELAY_MS, MAX_PAYLOAD_BYTES};
 use edgeward_store::{Level, Rejection, RequestId};
 
+use super::request_ids::OwnId;
+use super::token::Token;
 use super::{answers, requests};
+use crate::NodeHandle;
 
 const DEFAULT_LIMIT: u32 = 64;
 
@@ -17,9 +20,11 @@ const DEFAULT_LIMIT: u32 = 64;
 #[inline]
 pub(super) fn lower(
     request: &mut Request,
-    now_ms: impl FnOnce() -> u64,
+    token: Option<&Token>,
+    handle: &NodeHandle,
     catalog: &Catalog,
 ) -> Result<(), Error> {
+    let is_issued = matches!(request, Request::IssuePartition(_));
     let sets = |all: &[Action]| all.iter().any(|it| matches!(it.kind, Some(Kind::Enqueue(_))));
     let (id, parts) = match request {
         Request::Transact(it) if sets(&it.actions) => {
@@ -35,11 +40,20 @@ pub(super) fn lower(
         _ => return Ok(()),
     };
     if id.is_empty() {
+        // The delay counts from the ID's time, and a guess may be far behind.
+        if !handle.has_agreed_time() {
+            let message = "a timer with no request ID needs a time that most zones agree on, and \
+                           there is none yet: give the request an ID";
+            return Err(Error::new(Reason::Unavailable, message));
+        }
         let published = parts.iter().map(|it| catalog.published_ms(&catalog.resolve(it.0)));
-        let time_ms = edition::time_for_id(published.max().unwrap_or(0), now_ms());
+        let time_ms = edition::time_for_id(published.max().unwrap_or(0), handle.unix_ms());
         *id = api::RequestId::at(time_ms, rand::random()).to_bytes();
     }
-    let id = RequestId(api::RequestId::parse(id)?.0);
+    let id = match RequestId(api::RequestId::parse(id)?.0) {
+        sent if is_issued => OwnId::in_new_partition(sent),
+        sent => OwnId::of(sent, token, catalog.level),
+    };
     for (place, action) in parts.into_iter().flat_map(|it| it.1.iter_mut().enumerate()) {
         if let Some(Kind::Enqueue(it)) = &action.kind {
             action.kind = Some(Kind::Put(put(it, (id, place), catalog)?));
@@ -48,7 +62,7 @@ pub(super) fn lower(
     Ok(())
 }
 
-fn put(it: &Enqueue, origin: (RequestId, usize), catalog: &Catalog) -> Result<Put, Error> {
+fn put(it: &Enqueue, (id, place): (OwnId, usize), catalog: &Catalog) -> Result<Put, Error> {
     check_queue(&it.queue, catalog)?;
     if it.payload.len() > MAX_PAYLOAD_BYTES {
         let (size, limit) = (it.payload.len() as u64, MAX_PAYLOAD_BYTES as u64);
@@ -58,7 +72,7 @@ fn put(it: &Enqueue, origin: (RequestId, usize), catalog: &Catalog) -> Result<Pu
         return Err(Error::new(Reason::Malformed, "a timer's delay is ten years at most"));
     }
     Ok(Put {
-        key: timers::key(&it.queue, it.delay_ms, origin),
+        key: timers::key(&it.queue, it.delay_ms, (id.get(), place)),
         value: it.payload.clone(),
         ttl_ms: None,
     })
@@ -102,4 +116,30 @@ pub(super) fn given(taken: Taken) -> Result<(Bytes, Vec<api::Timer>), Error> {
         api::Timer { partition, key: item.key, payload: item.value, due_ms, attempt }
     });
     Ok((Bytes::copy_from_slice(&taken.loan.to_le_bytes()), timers.collect()))
+}
+
+#[cfg(test)]
+mod tests {
+    use edgeward_topology::{NodeId, Topology, TopologyFile};
+
+    use super::*;
+
+    #[test]
+    fn a_timer_with_no_request_id_needs_an_agreed_time() {
+        let file = TopologyFile::grid([1, 1, 3], |_, _| 0, |_| Default::default());
+        let catalog =
+            Catalog { level: Level::NEWEST, ..Catalog::founding(Topology::new(file).unwrap()) };
+        let (handle, _port) = NodeHandle::new(NodeId(0), catalog.clone().into());
+        let set = |request_id| {
+            let kind = Some(Kind::Enqueue(Enqueue { queue: "craft".into(), ..Default::default() }));
+            let call = api::TransactRequest {
+                actions: vec![Action { kind }],
+                request_id,
+                ..Default::default()
+            };
+            lower(&mut Request::Transact(call), None, &handle, &catalog).map_err(|it| it.fate())
+        };
+        assert_eq!(set(Bytes::new()), Err(api::Fate::Retry));
+        assert_eq!(set(api::RequestId::at(1_800_000_000_000, 7).to_bytes()), Ok(()));
+    }
 }

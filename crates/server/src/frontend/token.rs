@@ -22,6 +22,7 @@ const UNLOGGED_TIME_MS: u64 = LOG_TIME_EVERY_MS + 5000;
 pub(super) struct Token {
     claims: Claims,
     key: SigningKey,
+    key_scope: Scope,
     rate: Option<u32>,
     /// The name that its revocation would have among the catalog's extras.
     revocation: String,
@@ -54,7 +55,7 @@ impl Token {
         let (revocation, retirement) = (format!("{REVOKED}{}", claims.id()), Retirement::of(&key));
         let hash = blake3::hash(claims.subject().as_bytes());
         let subject_hash = u64::from_be_bytes(hash.as_bytes().as_chunks().0[1]) | 1;
-        Ok(Self { claims, key, rate, revocation, retirement, subject_hash })
+        Ok(Self { claims, key, key_scope, rate, revocation, retirement, subject_hash })
     }
 
     /// What partitions store for its subject. It is never zero.
@@ -68,6 +69,11 @@ impl Token {
 
     pub(super) fn key(&self) -> &SigningKey {
         &self.key
+    }
+
+    /// Whether its key could grant admin access to that keyspace, or to all.
+    pub(super) fn is_signed_by_admin_of(&self, keyspace: Option<&str>) -> bool {
+        self.key_scope.check_keyspace(Access::Admin, keyspace).is_ok()
     }
 
     /// Player tokens have a rate, and no other token has.
@@ -134,8 +140,7 @@ impl Token {
     /// Checks that the token's key could sign any token, now and from now on. Only such a key may
     /// change the others, so no key can make a stronger one, and the last one cannot be retired.
     pub(super) fn check_key_is_unlimited(&self, catalog: &Catalog) -> Result<(), Error> {
-        let is_admin =
-            Scope::new(self.key.rules.clone())?.check_keyspace(Access::Admin, None).is_ok();
+        let is_admin = self.is_signed_by_admin_of(None);
         let has_limits = !is_admin || self.key.max_ttl_ms > 0 || self.key.max_rate > 0;
         if has_limits || self.retirement.time_ms(catalog).is_some() {
             let message =

@@ -5,7 +5,7 @@ use edgeward_api::reply::Response;
 use edgeward_api::{Access, Reason, Reply, RevokeTokenRequest, WatchRequest};
 use serde_json::json;
 
-use crate::stream::{connect, open, read};
+use crate::stream::{connect, get, open, read};
 use crate::support::{KEY, Server, sign, token};
 
 fn step(after: u64, credit: u32) -> Vec<Request> {
@@ -88,4 +88,20 @@ async fn mirrors_follow_a_changing_set_and_a_refusal_ends_only_one() {
     }
     assert_eq!(next(&["cell/2"]).await, "cell/2 Ok(1)");
     assert_eq!(next(&["cell/1", "cell/2"]).await, "cell/1 Ok(2)");
+}
+
+#[tokio::test]
+async fn a_large_reply_shares_its_batch_with_no_pushed_change() {
+    let server = Server::start().await;
+    let partition = server.client().await.partition("local", "p");
+    partition.changes("".into(), None).await.unwrap();
+    partition.put("k", vec![0; 1 << 20]).await.unwrap();
+    // The first replies fill the stream's window, so that the changes and the last reply wait together.
+    let calls = [vec![get(); 4], step(1, 100), vec![get()]].concat();
+    let mut stream = open(connect(&server).await, &server.token, calls).await;
+    partition.put("j", vec![0; 1 << 20]).await.unwrap();
+    partition.get("j").await.unwrap();
+    for _ in 0..6 {
+        assert_eq!(read(&mut stream, 1).await.unwrap().len(), 1);
+    }
 }

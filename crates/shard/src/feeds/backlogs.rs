@@ -83,6 +83,11 @@ impl Backlogs {
         self.entries.get(&id).map(|it| it.backlog.last)
     }
 
+    /// Whether its edition has a feed, by the catalog.
+    pub(super) fn has_feed(&self, id: PartitionId) -> bool {
+        self.entries.get(&id).is_some_and(|it| it.terms.is_some())
+    }
+
     /// The number of its edition.
     pub(super) fn edition(&self, id: PartitionId) -> Option<u64> {
         self.entries.get(&id).map(|it| number(&it.edition))
@@ -138,16 +143,22 @@ impl Backlogs {
         Some((id, std::mem::take(&mut entry.sheds)))
     }
 
-    /// Has the largest backlogs shed, which makes the fewest gaps. It goes a little below the budget, to do so seldom.
-    pub(super) fn keep_within(&mut self, feed: &str, budget: u64, now: Instant) {
-        if self.bytes(feed) <= budget {
-            return;
-        }
-        let mut excess = self.bytes(feed) - budget / 16 * 15;
+    /// Has backlogs shed, the lowest in `rank` first, and of those the largest, which makes the fewest gaps.
+    /// It goes a little below the budget, to do so seldom.
+    pub(super) fn shed<R: Ord>(
+        &mut self,
+        (feed, budget): (&str, u64),
+        rank: impl Fn(PartitionId, &Backlog) -> R,
+        now: Instant,
+    ) {
+        let mut excess = self.bytes(feed).saturating_sub(budget / 16 * 15);
         let own = self.entries.iter().filter(|(_, it)| public_name(&it.edition) == feed);
-        let mut sizes = Vec::from_iter(own.map(|(id, it)| (Reverse(it.backlog.bytes), *id)));
+        let own = own.filter(|(_, it)| it.backlog.bytes > 0);
+        let mut sizes = Vec::from_iter(
+            own.map(|(id, it)| (rank(*id, &it.backlog), Reverse(it.backlog.bytes), *id)),
+        );
         sizes.sort_unstable();
-        for (Reverse(bytes), id) in sizes {
+        for (_, Reverse(bytes), id) in sizes {
             if excess == 0 {
                 break;
             }

@@ -11,23 +11,20 @@ use std::time::Duration;
 use edgeward_cluster::{Instant, View, ms};
 use edgeward_partition::{NotNow, RequestKey, WATCH_WAIT, feeder};
 use edgeward_paxos::PartitionId;
-use edgeward_schema::feed::{Batch, MAX_BATCH_PARTITIONS};
+use edgeward_schema::feed::Batch;
 use edgeward_schema::{Answer, Response};
-use edgeward_store::Party;
-use edgeward_store::feed::{GroupId, Point, Position, Stretch};
+use edgeward_store::feed::{GroupId, Point, Position};
 use edgeward_topology::NodeId;
 
 use super::backlogs::Backlogs;
 use super::cover::LINGER;
+use super::draft::Draft;
 use super::predecessors::Predecessors;
 use crate::partitions::Partitions;
 use crate::traffic::Traffic;
 
 /// A group that keeps up is sent one batch in this time. A batch costs a node as much as a few writes do.
 const PACE: Duration = ms(100);
-/// A consumer may have a batch from every node. Those are about this large together, and each within the bounds.
-const ALL_BATCHES_BYTES: usize = 64 << 20;
-const BATCH_BYTES: (usize, usize) = (256 << 10, 2 << 20);
 /// At one tick it looks at so many partitions, or until so many have had to wait.
 const LOOKS_AT_ONCE: usize = 512;
 const WAITS_AT_ONCE: usize = 32;
@@ -47,10 +44,7 @@ pub(super) struct Group {
     loans: BTreeMap<u64, (Instant, Vec<PartitionId>)>,
     polls: VecDeque<Waiter>,
     predecessors: Predecessors,
-    /// The next batch.
-    draft: Vec<(PartitionId, Party, Stretch)>,
-    /// Its size, and when it was begun.
-    drafted: (usize, Instant),
+    draft: Draft,
     rests_until: Instant,
 }
 
@@ -65,6 +59,7 @@ struct Waiter {
     key: RequestKey,
     consumer: u64,
     lease: Duration,
+    came_at: Instant,
     /// When it is answered even if there is nothing.
     until: Instant,
 }
@@ -72,7 +67,7 @@ struct Waiter {
 impl Group {
     pub(super) fn new(id: GroupId) -> Self {
         let (acknowledged, ready, lent, loans, polls, draft) = Default::default();
-        let (hand, (departed, drafted, rests_until)) = (PartitionId(0, 0), Default::default());
+        let (hand, (departed, rests_until)) = (PartitionId(0, 0), Default::default());
         Self {
             id,
             acknowledged,
@@ -84,7 +79,6 @@ impl Group {
             polls,
             predecessors: Predecessors::default(),
             draft,
-            drafted,
             rests_until,
         }
     }
@@ -120,6 +114,18 @@ impl Group {
 
     fn waits_since(&self, id: PartitionId) -> Option<u64> {
         self.ready.get(&id).or_else(|| Some(&self.lent.get(&id)?.since)).copied()
+    }
+
+    /// Whether it may have acknowledged nothing of the partition past that point.
+    pub(super) fn lacks_all_after(&self, id: PartitionId, point: Point) -> bool {
+        self.waits_since(id).is_some()
+            && self.acknowledged.get(&id).is_none_or(|it| it.point <= point)
+    }
+
+    /// The time of the oldest change that it lacks, of what this node leads or has lately led.
+    pub(super) fn behind_since_ms(&self) -> Option<u64> {
+        let all = self.ready.values().chain(self.lent.values().map(|it| &it.since));
+        all.chain(self.departed.front().map(|it| &it.1)).min().copied()
     }
 
     /// A time before which it has acknowledged all of the partition, if it has acknowledged anything here.
@@ -158,6 +164,7 @@ impl Group {
         if let Some(key) = earlier {
             self.answer(key, Batch::default(), backlogs.bytes(feed), traffic, view);
         }
+        self.drop_stale_draft(backlogs);
         if lease.is_zero() {
             let waiting = self.ready.keys().chain(self.lent.keys());
             let editions = BTreeSet::from_iter(waiting.filter_map(|id| backlogs.edition(*id)));
@@ -167,7 +174,7 @@ impl Group {
         }
         if let Some(pending) = traffic.requests().get(key) {
             let until = view.now() + WATCH_WAIT.min((pending.deadline() - view.now()) * 3 / 4);
-            self.polls.push_back(Waiter { key, consumer, lease, until });
+            self.polls.push_back(Waiter { key, consumer, lease, came_at: view.now(), until });
         }
     }
 
@@ -179,8 +186,26 @@ impl Group {
         traffic: &mut Traffic,
         view: View,
     ) {
-        if !self.polls.is_empty() && self.ready.contains_key(&id) && !self.is_full(view) {
-            self.look_at(id, backlogs, partitions, traffic, view).ok();
+        if self.polls.is_empty() || self.draft.is_closed() {
+            return;
+        }
+        let after = self.draft.short(id);
+        if after.is_some() || self.ready.contains_key(&id) {
+            self.look_at((id, after), backlogs, partitions, traffic, view).ok();
+        }
+    }
+
+    pub(super) fn on_confirmed(
+        &mut self,
+        id: PartitionId,
+        (feed, backlogs): (&str, &Backlogs),
+        partitions: &mut Partitions,
+        traffic: &mut Traffic,
+        view: View,
+    ) {
+        if self.draft.claims().is_pending(id) {
+            let lost = self.draft.claims().review(Some(id), partitions, traffic, view);
+            self.hand_out(lost, (feed, backlogs), traffic, view);
         }
     }
 
@@ -196,34 +221,62 @@ impl Group {
         let ended = Vec::from_iter(self.loans.extract_if(.., |_, (until, _)| *until <= now));
         ended.into_iter().for_each(|(_, (_, ids))| self.take_back(ids, backlogs));
         self.polls.retain(|it| traffic.requests().get(it.key).is_some());
-        if self.polls.is_empty() {
-            let ids = self.take_draft().into_iter().map(|(id, ..)| id).collect();
-            return self.take_back(ids, backlogs);
-        }
+        self.drop_stale_draft(backlogs);
+        let Some(is_late) = self.polls.front().map(|it| it.until <= now) else { return };
         if now >= self.rests_until {
             self.fill(backlogs, partitions, traffic, view);
         }
-        let is_complete =
-            self.ready.is_empty() || self.is_full(view) || now >= self.drafted.1 + PACE;
-        if let Some(poll) = self.polls.pop_front_if(|_| is_complete && !self.draft.is_empty()) {
-            self.rests_until = if self.ready.is_empty() { now + PACE } else { now };
-            let stretches = self.take_draft();
-            let ids = stretches.iter().map(|(id, ..)| *id).collect();
-            self.loans.insert(poll.consumer, (now + poll.lease, ids));
-            self.answer(
-                poll.key,
-                Batch { stretches, ..Batch::default() },
-                backlogs.bytes(feed),
-                traffic,
-                view,
-            );
+        if !self.has_more() || is_late || now >= self.draft.begun_at() + PACE {
+            self.draft.close();
         }
+        let mut lost = self.draft.claims().review(None, partitions, traffic, view);
+        if is_late {
+            lost.extend(self.draft.claims().give_up());
+        }
+        self.hand_out(lost, (feed, backlogs), traffic, view);
         while let Some(at) = self.polls.iter().position(|it| it.until <= now) {
             let poll = self.polls.remove(at).expect("it was just found");
             self.answer(poll.key, Batch::default(), backlogs.bytes(feed), traffic, view);
         }
     }
 
+    /// Whether any partition may have something that is neither in the draft nor lent.
+    fn has_more(&self) -> bool {
+        !self.ready.is_empty() || self.draft.short_count() > 0
+    }
+
+    /// Answers the first poll if its draft is done, without the partitions whose leads are `lost`.
+    fn hand_out(
+        &mut self,
+        mut lost: Vec<PartitionId>,
+        (feed, backlogs): (&str, &Backlogs),
+        traffic: &mut Traffic,
+        view: View,
+    ) {
+        if !lost.is_empty() {
+            lost.sort_unstable();
+            self.draft.leave_out(&lost);
+            self.take_back(lost, backlogs);
+        }
+        let (now, has_more) = (view.now(), self.has_more());
+        let begun_at = self.draft.begun_at();
+        let Some(stretches) = self.draft.take() else { return };
+        let poll = self.polls.pop_front().expect("a draft is for the first poll");
+        self.rests_until = if has_more { now } else { begun_at + PACE };
+        let ids = stretches.iter().map(|(id, ..)| *id).collect();
+        self.loans.insert(poll.consumer, (now + poll.lease, ids));
+        let batch = Batch { stretches, ..Batch::default() };
+        self.answer(poll.key, batch, backlogs.bytes(feed), traffic, view);
+    }
+
+    fn drop_stale_draft(&mut self, backlogs: &Backlogs) {
+        if self.draft.is_for_other_than(self.polls.front().map(|it| it.key)) {
+            let ids = std::mem::take(&mut self.draft).partitions();
+            self.take_back(ids, backlogs);
+        }
+    }
+
+    /// Each ready partition gets a stretch before any gets a second.
     fn fill(
         &mut self,
         backlogs: &mut Backlogs,
@@ -231,22 +284,30 @@ impl Group {
         traffic: &mut Traffic,
         view: View,
     ) {
-        let mut waits = 0;
-        for _ in 0..self.ready.len().min(LOOKS_AT_ONCE) {
-            let next = self.ready.range((Excluded(self.hand), Unbounded)).next();
-            let Some((&id, _)) = next.or(self.ready.first_key_value()) else { break };
-            if waits == WAITS_AT_ONCE || self.is_full(view) {
+        let (mut waits, firsts) = (0, self.ready.len());
+        for look in 0..LOOKS_AT_ONCE {
+            if waits == WAITS_AT_ONCE || self.draft.is_closed() {
                 break;
             }
-            self.hand = id;
-            waits += usize::from(self.look_at(id, backlogs, partitions, traffic, view).is_err());
+            let first = self.ready.range((Excluded(self.hand), Unbounded)).next();
+            let first = first.or(self.ready.first_key_value()).filter(|_| look < firsts);
+            let first = first.map(|it| *it.0);
+            let later = || self.draft.next_short().map(|(id, after)| (id, Some(after)));
+            let Some(next) = first.map(|id| (id, None)).or_else(later) else { break };
+            waits += usize::from(self.look_at(next, backlogs, partitions, traffic, view).is_err());
+            // One for which there was no room begins the next batch.
+            if let Some(id) =
+                first.filter(|it| !self.draft.is_closed() || self.lent.contains_key(it))
+            {
+                self.hand = id;
+            }
         }
     }
 
-    /// Adds what a ready partition has to the draft.
+    /// Adds to the draft what a ready partition has, or what one of its own has `after` its last stretch.
     fn look_at(
         &mut self,
-        id: PartitionId,
+        (id, after): (PartitionId, Option<Position>),
         backlogs: &mut Backlogs,
         partitions: &mut Partitions,
         traffic: &mut Traffic,
@@ -255,48 +316,41 @@ impl Group {
         if self.predecessors.hold_up(id, view.now()) {
             return Ok(());
         }
-        let reader = (self.id, self.acknowledged.get(&id));
+        let Waiter { key, came_at, .. } = self.polls[0];
+        let reader = (self.id, after.as_ref().or(self.acknowledged.get(&id)));
         let found = partitions.table().find(id).and_then(|index| {
             partitions.run(index, traffic, view, |it, env| {
-                let mut leader = feeder(it, view)?;
-                let stretch = leader.stretch(reader, env).transpose()?;
-                Some(stretch.map(|it| (leader.party(), it, leader.is_new_to(reader))))
+                let mut leader = feeder(it, env)?;
+                let read = leader.stretch(reader, came_at, env).transpose()?;
+                Some(
+                    read.map(|(it, claim)| ((leader.party(), it, claim), leader.is_new_to(reader))),
+                )
             })
         });
         let found = found.transpose()?;
-        if let Some((party, _, true)) = &found
+        if let Some(((party, ..), true)) = &found
             && !self.predecessors.are_read((self.id, id), party, traffic, view)
         {
             return Ok(());
         }
-        let since = self.ready.remove(&id).unwrap_or(view.agreed_ms());
         match found {
-            Some((_, stretch, _)) if stretch.is_empty() => self.acknowledge(id, stretch.through),
-            Some((party, stretch, _)) => {
-                if self.draft.is_empty() {
-                    self.drafted.1 = view.now();
+            Some((read, _)) if !read.1.is_empty() => {
+                let (size, last) =
+                    (read.1.size(), backlogs.last(id).unwrap_or(read.1.through.point));
+                if self.draft.add(key, (id, last), read, view) {
+                    backlogs.on_lent(id, size);
+                    if let Some(since) = self.ready.remove(&id) {
+                        self.lent.insert(id, Lent { since, read: (view.agreed_ms(), last) });
+                    }
                 }
-                backlogs.on_lent(id, stretch.size());
-                self.drafted.0 += stretch.size() + party.name.len();
-                let last = backlogs.last(id).unwrap_or(stretch.through.point);
-                self.lent.insert(id, Lent { since, read: (view.agreed_ms(), last) });
-                self.draft.push((id, party, stretch));
             }
-            None => {}
+            _ if after.is_some() => self.draft.end(id),
+            nothing => {
+                self.ready.remove(&id);
+                nothing.into_iter().for_each(|((_, it, _), _)| self.acknowledge(id, it.through));
+            }
         }
         Ok(())
-    }
-
-    fn is_full(&self, view: View) -> bool {
-        let share = ALL_BATCHES_BYTES
-            / view.topology().zones().iter().map(|it| it.nodes.len()).sum::<usize>().max(1);
-        self.drafted.0 >= share.clamp(BATCH_BYTES.0, BATCH_BYTES.1)
-            || self.draft.len() == MAX_BATCH_PARTITIONS
-    }
-
-    fn take_draft(&mut self) -> Vec<(PartitionId, Party, Stretch)> {
-        self.drafted.0 = 0;
-        std::mem::take(&mut self.draft)
     }
 
     fn take_back(&mut self, ids: Vec<PartitionId>, backlogs: &Backlogs) {
@@ -316,9 +370,7 @@ impl Group {
         view: View,
     ) {
         let waiting = Some((self.ready.len() + self.lent.len()) as u32);
-        let oldest = self.ready.values().chain(self.lent.values().map(|it| &it.since));
-        let oldest = oldest.chain(self.departed.front().map(|it| &it.1)).min();
-        let lag_ms = oldest.map_or(0, |since| view.agreed_ms().saturating_sub(*since));
+        let lag_ms = self.behind_since_ms().map_or(0, |it| view.agreed_ms().saturating_sub(it));
         let batch = Answer::Fed(Box::new(Batch { waiting, kept_bytes, lag_ms, ..batch }));
         traffic.finish(
             key,

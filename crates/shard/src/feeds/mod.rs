@@ -5,8 +5,11 @@
 //! put in their logs. Losing it makes a group see some changes again.
 
 mod backlogs;
+mod claims;
 mod cover;
+mod draft;
 mod group;
+mod leases;
 mod predecessors;
 mod queue;
 mod timers;
@@ -15,9 +18,9 @@ use std::collections::BTreeMap;
 
 use edgeward_cluster::{Instant, View, ms};
 use edgeward_partition::{NotNow, RequestKey, feeder};
-use edgeward_paxos::PartitionId;
+use edgeward_paxos::{Message, PartitionId};
 use edgeward_schema::feed::{Batch, Poll};
-use edgeward_schema::{Answer, Descriptor, Failure, Health, Response};
+use edgeward_schema::{Answer, Descriptor, Failure, Header, Health, Response};
 use edgeward_store::feed::{Backlog, GroupId, Update};
 
 use backlogs::Backlogs;
@@ -138,6 +141,22 @@ impl Feeds {
         self.timers.on_pages_read(id, partitions, traffic, view);
     }
 
+    /// A quorum has confirmed the lead of a partition that was read.
+    pub(crate) fn on_confirmed(
+        &mut self,
+        id: PartitionId,
+        partitions: &mut Partitions,
+        traffic: &mut Traffic,
+        view: View,
+    ) {
+        for (feed, groups) in &mut self.groups {
+            for group in groups.values_mut() {
+                group.on_confirmed(id, (feed, &self.backlogs), partitions, traffic, view);
+            }
+        }
+        self.timers.on_confirmed(id, partitions, traffic, view);
+    }
+
     pub(crate) fn on_tick(
         &mut self,
         are_all_led: bool,
@@ -161,17 +180,27 @@ impl Feeds {
             self.sheds_at = view.now() + ms(1000);
             let room = partitions.disk().free_bytes().unwrap_or(u64::MAX) / FREE_BYTES_PER_BUDGET;
             for (name, feed) in &view.catalog().feeds {
-                self.backlogs.keep_within(
-                    name,
-                    feed.budget_bytes.min(room.max(LEAST_ROOM_BYTES)),
-                    view.now(),
-                );
+                let budget = feed.budget_bytes.min(room.max(LEAST_ROOM_BYTES));
+                self.keep_within(name, budget, view.now());
             }
         }
         for _ in 0..RECORDS_AT_ONCE {
             let Some((id, sheds)) = self.backlogs.pop_due(view.now()) else { break };
             self.record(id, sheds, partitions, traffic, view);
         }
+    }
+
+    /// The hindmost group loses first: a backlog ranks with the most prompt group that its shedding would cost.
+    fn keep_within(&mut self, feed: &str, budget: u64, now: Instant) {
+        if self.backlogs.bytes(feed) <= budget {
+            return;
+        }
+        let groups = self.groups.get(feed).into_iter().flat_map(BTreeMap::values);
+        let groups = Vec::from_iter(groups.map(|it| (it, it.behind_since_ms())));
+        let rank = |id, backlog: &Backlog| {
+            groups.iter().filter(|it| it.0.lacks_all_after(id, backlog.oldest)).map(|it| it.1).max()
+        };
+        self.backlogs.shed((feed, budget), rank, now);
     }
 
     fn record(
@@ -188,9 +217,11 @@ impl Feeds {
         let update = Update { positions, sheds, read_until_ms, ..Update::default() };
         let recorded = partitions.table().find(id).and_then(|index| {
             partitions
-                .run(index, traffic, view, |it, env| Some(feeder(it, view)?.record(update, env)))
+                .run(index, traffic, view, |it, env| Some(feeder(it, env)?.record(update, env)))
         });
         match recorded {
+            // With its journal gone, it will say nothing more.
+            Some(Ok(())) if !self.backlogs.has_feed(id) => self.forget(id, true, view.now()),
             Some(Ok(())) => {}
             Some(Err(NotNow::Busy | NotNow::Reading)) => {
                 self.backlogs.record_by(id, sheds, view.now() + ms(1000));
@@ -229,6 +260,20 @@ impl Feeds {
             });
             self.groups.insert(name.clone(), groups.collect());
         }
+    }
+}
+
+/// Whether the message could give a lead to a node that has yet to hear of a feed. It is dropped, and comes again.
+///
+/// A group begins once every quorum has a member that knows of it, and no other node leads anything. By this none begins to.
+#[inline]
+pub(crate) fn would_lead_unaware(header: &Header, message: &Message, view: View) -> bool {
+    match message {
+        Message::Prepare { .. } | Message::CohortPrepare { .. } => {
+            view.catalog().has_any_feed_since(header.catalog_version)
+        }
+        Message::Handoff(_) => header.catalog_version > view.catalog().version,
+        _ => false,
     }
 }
 

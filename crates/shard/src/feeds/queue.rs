@@ -7,12 +7,14 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use edgeward_cluster::{Instant, View, ms};
-use edgeward_partition::{NotNow, RequestKey, WATCH_WAIT, feeder};
+use edgeward_partition::{Claim, NotNow, RequestKey, WATCH_WAIT, feeder};
 use edgeward_paxos::PartitionId;
 use edgeward_schema::feed::{Batch, MAX_TIMERS_LENT, Take, Taken};
 use edgeward_schema::{Answer, Response};
-use edgeward_store::timers::Sight;
+use edgeward_store::timers::{Search, Sight};
 
+use super::claims::Claims;
+use super::leases::Leases;
 use crate::partitions::Partitions;
 use crate::traffic::Traffic;
 
@@ -35,11 +37,14 @@ pub(super) struct Queue {
     name: String,
     entries: BTreeMap<PartitionId, Entry>,
     ready: VecDeque<PartitionId>,
-    /// Holders of which it knows nothing. They give way to those that are ready.
+    /// Holders of which it knows nothing. They take turns with those that are ready.
     unread: Holders,
+    is_unreads_turn: bool,
     by_time: BTreeSet<(u64, PartitionId)>,
     by_pause: BTreeSet<(Instant, PartitionId)>,
     polls: VecDeque<Waiter>,
+    /// The polls that take no more timers, and only wait for their claims.
+    answers: Vec<Waiter>,
     /// Each worker's last, until it has said that it got it.
     loans: BTreeMap<u64, Loan>,
     polled_at: Instant,
@@ -51,8 +56,7 @@ struct Entry {
     is_reading: bool,
     next_ms: Option<u64>,
     pause_ends: Option<Instant>,
-    /// By key: when its lease ends, and how many it has had.
-    leases: BTreeMap<Bytes, (Instant, u32)>,
+    leases: Leases,
 }
 
 #[derive(Default)]
@@ -70,8 +74,10 @@ struct Waiter {
     until: Instant,
     /// How many more timers and bytes its answer may take.
     room: (usize, usize),
+    /// In the order of the loan's keys.
     taken: Taken,
     loan: Loan,
+    claims: Claims,
 }
 
 impl Queue {
@@ -81,7 +87,7 @@ impl Queue {
 
     /// `None` while a worker waits.
     pub(super) fn unused_since(&self) -> Option<Instant> {
-        self.polls.is_empty().then_some(self.polled_at)
+        (self.polls.is_empty() && self.answers.is_empty()).then_some(self.polled_at)
     }
 
     /// The partition is to be looked at.
@@ -117,18 +123,16 @@ impl Queue {
         self.polled_at = view.now();
         let lost = self.loans.remove(&worker).filter(|it| it.number != take.loan);
         lost.into_iter().for_each(|it| self.take_back(it));
-        let earlier = self.polls.iter().position(|it| it.worker == worker);
-        if let Some(poll) = earlier.and_then(|at| self.polls.remove(at)) {
-            self.take_back(poll.loan);
-            answer(poll.key, Taken::default(), traffic, view);
+        for earlier in self.drop_polls(|it| it.worker == worker) {
+            answer(earlier, Taken::default(), traffic, view);
         }
         if lease_ms == 0 {
             answer(key, Taken::default(), traffic, view);
         } else if let Some(pending) = traffic.requests().get(key) {
             let until = view.now() + WATCH_WAIT.min((pending.deadline() - view.now()) * 3 / 4);
             let room = ((take.limit as usize).clamp(1, MAX_TIMERS_LENT), ANSWER_BYTES);
-            let (lease, (taken, loan)) = (ms(lease_ms.into()), Default::default());
-            self.polls.push_back(Waiter { key, worker, lease, until, room, taken, loan });
+            let (lease, (taken, loan, claims)) = (ms(lease_ms.into()), Default::default());
+            self.polls.push_back(Waiter { key, worker, lease, until, room, taken, loan, claims });
         }
     }
 
@@ -155,12 +159,7 @@ impl Queue {
     ) -> bool {
         let (now, now_ms) = (view.now(), reached_ms(view));
         self.loans.retain(|_, it| it.until > now);
-        while let Some(at) =
-            self.polls.iter().position(|it| traffic.requests().get(it.key).is_none())
-        {
-            let poll = self.polls.remove(at).expect("it was just found");
-            self.take_back(poll.loan);
-        }
+        self.drop_polls(|it| traffic.requests().get(it.key).is_none());
         let mut waits = 0;
         for _ in 0..LOOKS_AT_ONCE {
             if self.polls.is_empty() || waits == WAITS_AT_ONCE {
@@ -172,9 +171,47 @@ impl Queue {
         while let Some(at) =
             self.polls.iter().position(|it| it.until <= now || !it.loan.keys.is_empty())
         {
-            self.finish(at, traffic, view);
+            self.answers.extend(self.polls.remove(at));
         }
-        !self.polls.is_empty() || now < self.polled_at + KEPT_UNUSED
+        self.hand_out(None, partitions, traffic, view);
+        self.unused_since().is_none_or(|it| now < it + KEPT_UNUSED)
+    }
+
+    /// Reviews one partition's claims, or all, and gives the answers that have none left.
+    pub(super) fn hand_out(
+        &mut self,
+        only: Option<PartitionId>,
+        partitions: &mut Partitions,
+        traffic: &mut Traffic,
+        view: View,
+    ) {
+        for mut poll in std::mem::take(&mut self.answers) {
+            let mut lost = poll.claims.review(only, partitions, traffic, view);
+            if poll.until <= view.now() {
+                lost.extend(poll.claims.give_up());
+            }
+            if !lost.is_empty() {
+                let (mut ids, until) = (poll.loan.keys.iter(), poll.loan.until);
+                poll.taken.timers.retain(|_| ids.next().is_some_and(|it| !lost.contains(&it.0)));
+                let keys = poll.loan.keys.extract_if(.., |it| lost.contains(&it.0)).collect();
+                self.take_back(Loan { keys, until, number: 0 });
+            }
+            match poll.claims.are_upheld() {
+                true => self.finish(poll, traffic, view),
+                false => self.answers.push(poll),
+            }
+        }
+    }
+
+    /// Takes back what these were to be given, and returns their keys.
+    fn drop_polls(&mut self, is_dropped: impl Fn(&Waiter) -> bool) -> Vec<RequestKey> {
+        let mut dropped = Vec::from_iter(self.answers.extract_if(.., |it| is_dropped(it)));
+        while let Some(at) = self.polls.iter().position(&is_dropped) {
+            dropped.extend(self.polls.remove(at));
+        }
+        let keys = dropped.iter().map(|it| it.key).collect();
+        dropped.into_iter().for_each(|it| self.take_back(it.loan));
+        keys
     }
 
     /// The next partition to look at.
@@ -184,6 +221,10 @@ impl Queue {
         for id in due.into_iter().chain(rested) {
             self.schedule(id, None, None);
             self.offer(id, true);
+        }
+        self.is_unreads_turn ^= true;
+        if self.is_unreads_turn && !self.unread.is_empty() {
+            return self.unread.pop_first();
         }
         while let Some(id) = self.ready.pop_front() {
             if self.entries.get_mut(&id).is_some_and(|it| std::mem::take(&mut it.is_ready)) {
@@ -203,17 +244,17 @@ impl Queue {
         view: View,
     ) -> Result<(), NotNow> {
         let entry = self.entries.entry(id).or_default();
-        let limit = MAX_TIMERS_LENT.min(entry.leases.len() + self.polls[0].room.0);
-        let search = (&*self.name, reached_ms(view), limit);
+        let (after, limit) = entry.leases.next_look(self.polls[0].room.0);
+        let search = Search { queue: &self.name, now_ms: reached_ms(view), after, limit };
         let found = partitions.table().find(id).and_then(|index| {
             partitions.run(index, traffic, view, |it, env| {
-                let mut leader = feeder(it, view)?;
-                Some(leader.timers(search, env).map(|sight| (leader.party().name, sight)))
+                let mut leader = feeder(it, env)?;
+                Some(leader.timers(search, env).map(|read| (leader.party().name, read)))
             })
         });
         entry.is_reading = matches!(found, Some(Err(NotNow::Reading)));
         match found {
-            Some(Ok((name, sight))) if sight.has_any => self.lend(id, (&name, sight), view.now()),
+            Some(Ok((name, read))) if read.0.has_any => self.lend((id, &name), read, view.now()),
             Some(Err(why)) => {
                 self.schedule(id, None, Some(view.now() + PAUSE));
                 return Err(why);
@@ -224,34 +265,36 @@ impl Queue {
             }
         }
         if self.polls[0].room.0 == 0 || self.polls[0].room.1 == 0 {
-            self.finish(0, traffic, view);
+            self.answers.extend(self.polls.pop_front());
         }
         Ok(())
     }
 
-    fn lend(&mut self, id: PartitionId, (name, sight): (&Bytes, Sight), now: Instant) {
+    fn lend(
+        &mut self,
+        (id, name): (PartitionId, &Bytes),
+        (sight, claim): (Sight, Claim),
+        now: Instant,
+    ) {
         let (poll, entry) = (&mut self.polls[0], self.entries.entry(id).or_default());
-        // Those that have been acknowledged are gone.
-        let last = sight.due.last().filter(|_| sight.has_more).map(|it| &it.key);
-        let is_there = |key: &Bytes| sight.due.binary_search_by(|it| it.key.cmp(key)).is_ok();
-        entry.leases.retain(|key, _| last.is_some_and(|last| key > last) || is_there(key));
-        let lent_before = poll.loan.keys.len();
-        for item in sight.due {
-            let (until, count) = entry.leases.get(&item.key).copied().unwrap_or_default();
-            if until <= now && poll.room.0 > 0 {
-                poll.room = (poll.room.0 - 1, poll.room.1.saturating_sub(item.value.len()));
-                poll.loan.until = now + poll.lease;
-                entry.leases.insert(item.key.clone(), (poll.loan.until, count.saturating_add(1)));
-                poll.loan.keys.push((id, item.key.clone()));
-                poll.taken.timers.push((name.clone(), item, count.saturating_add(1)));
-            }
+        let was_sweep = entry.leases.sweeps();
+        let lent = entry.leases.lend(&sight, poll.room.0, (now, now + poll.lease));
+        let has_lent = !lent.is_empty();
+        if has_lent {
+            poll.loan.until = now + poll.lease;
+            poll.claims.add(id, claim);
         }
-        let is_cut = poll.loan.keys.len() > lent_before && (poll.room.0 == 0 || sight.has_more);
-        let lease_ends = entry.leases.values().map(|it| it.0.max(now + PAUSE));
-        let pause_ends = lease_ends.chain(sight.has_more.then_some(now + PAUSE)).min();
-        match (sight.next_ms, pause_ends) {
+        for (item, count) in lent {
+            poll.room = (poll.room.0 - 1, poll.room.1.saturating_sub(item.value.len()));
+            poll.loan.keys.push((id, item.key.clone()));
+            poll.taken.timers.push((name.clone(), item, count));
+        }
+        let is_cut = has_lent && (poll.room.0 == 0 || sight.has_more) || entry.leases.sweeps();
+        let may_have_more = (sight.has_more || was_sweep).then_some(now);
+        let ends_at = entry.leases.first_end().into_iter().chain(may_have_more).min();
+        match (sight.next_ms, ends_at.map(|it| it.max(now + PAUSE))) {
             (None, None) => self.forget(id),
-            (next_ms, _) => self.schedule(id, next_ms, pause_ends),
+            (next_ms, pause_ends) => self.schedule(id, next_ms, pause_ends),
         }
         is_cut.then(|| self.offer(id, true));
     }
@@ -266,21 +309,24 @@ impl Queue {
         self.by_pause.extend(pause_ends.map(|it| (it, id)));
     }
 
-    fn finish(&mut self, at: usize, traffic: &mut Traffic, view: View) {
-        let Waiter { key, worker, taken, loan, .. } = self.polls.remove(at).expect("it waits");
-        let number = view.now().0;
+    /// The leases begin now, however long the claims have taken.
+    fn finish(&mut self, poll: Waiter, traffic: &mut Traffic, view: View) {
+        let Waiter { key, worker, lease, taken, loan, .. } = poll;
+        let (number, until) = (view.now().0, view.now() + lease);
+        for (id, key) in &loan.keys {
+            let entry = self.entries.get_mut(id);
+            entry.into_iter().for_each(|it| it.leases.change(key, loan.until, Some(until)));
+        }
         if !loan.keys.is_empty() {
-            self.loans.insert(worker, Loan { number, ..loan });
+            self.loans.insert(worker, Loan { number, until, ..loan });
         }
         answer(key, Taken { loan: number, ..taken }, traffic, view);
     }
 
-    /// A lease that ends later than the loan is another worker's.
     fn take_back(&mut self, loan: Loan) {
         for (id, key) in loan.keys {
-            let lease = self.entries.get_mut(&id).and_then(|it| it.leases.get_mut(&key));
-            if let Some(lease) = lease.filter(|it| it.0 <= loan.until) {
-                *lease = (Instant::default(), lease.1.saturating_sub(1));
+            if let Some(entry) = self.entries.get_mut(&id) {
+                entry.leases.change(&key, loan.until, None);
                 self.offer(id, true);
             }
         }

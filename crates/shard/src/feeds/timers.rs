@@ -86,6 +86,17 @@ impl Timers {
         }
     }
 
+    pub(super) fn on_confirmed(
+        &mut self,
+        id: PartitionId,
+        partitions: &mut Partitions,
+        traffic: &mut Traffic,
+        view: View,
+    ) {
+        let queues = self.editions.values_mut().flat_map(|it| it.queues.values_mut());
+        queues.for_each(|it| it.hand_out(Some(id), partitions, traffic, view));
+    }
+
     pub(super) fn on_tick(
         &mut self,
         partitions: &mut Partitions,

@@ -294,6 +294,9 @@ impl Router {
                         self.on_directory_response(kind, id, result, partitions, traffic, view);
                     }
                     ForRouter::Timers(id, it) => self.feeds.timers().on_news(id, it, partitions),
+                    ForRouter::Confirmed(id) => {
+                        self.feeds.on_confirmed(id, partitions, traffic, view);
+                    }
                     ForRouter::UnseenBacklog(id, it) => self.feeds.on_unseen(id, it, view),
                     ForRouter::Backlog(id, it) => self.feeds.on_backlog(id, it, partitions, view),
                     ForRouter::Trade(event) => {

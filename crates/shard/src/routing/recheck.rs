@@ -12,6 +12,7 @@ use edgeward_schema::edition::public_name;
 use edgeward_schema::issued::IssuedName;
 use edgeward_schema::{
     Address, Answer, CATALOG_KEY, Catalog, Failure, Level, Operation, Request, SYSTEM_KEYSPACE,
+    trade,
 };
 use edgeward_store::{Finding, Found, Read};
 use edgeward_topology::NodeId;
@@ -63,6 +64,12 @@ pub(super) fn unknown_name(request: &Request, catalog: &Catalog) -> Option<Failu
         Operation::Trade(_) if catalog.level < Level::TRADES => return Some(Failure::NoTradesYet),
         Operation::Trade(trade) if catalog.level < Level::FOURTH && trade.decider.is_some() => {
             return Some(Failure::NeedsLevelFour);
+        }
+        Operation::Trade(trade)
+            if catalog.level < Level::FOURTH
+                && let Err(it) = trade::check_size(trade, catalog.level) =>
+        {
+            return Some(Failure::Rejected(it));
         }
         Operation::Trade(trade)
             if catalog.level < Level::THIRD

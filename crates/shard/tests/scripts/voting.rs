@@ -1,6 +1,7 @@
 //! A member's votes, between its peers' messages and its log.
 
 use edgeward_paxos::{Intents, Message};
+use edgeward_schema::feed::Feed;
 use edgeward_schema::{Catalog, PeerMessage};
 
 use crate::script::{ME, Script, address, ballot, floor};
@@ -36,6 +37,20 @@ fn a_peer_that_has_not_heard_of_its_fence_is_not_listened_to() {
     let mut catalog = Catalog::clone(script.cluster.view().catalog());
     catalog.fence("z0", "local", false);
     script.cluster.adopt_catalog(Catalog { version: 1, ..catalog });
+    script.hear(1, prepare());
+    assert!(script.shard.replica(address().id()).is_none());
+}
+
+#[test]
+fn a_candidate_that_has_not_heard_of_a_feed_gets_no_promise() {
+    let (mut script, mut feed) = (Script::new(), Feed { revision: 1, ..Feed::default() });
+    feed.add_group("audit", 1);
+    let old = Catalog::clone(script.cluster.view().catalog());
+    script.cluster.adopt_catalog(Catalog {
+        version: 1,
+        feeds: [("local".into(), feed)].into(),
+        ..old
+    });
     script.hear(1, prepare());
     assert!(script.shard.replica(address().id()).is_none());
 }

@@ -124,6 +124,7 @@ impl Feeds {
             self.partitions.get(&id).ok_or_else(|| wrong("tells of no client's partition"))?;
         let (nothing, mut through) = (Reader::default(), None);
         let reader = self.readers.get(&(group, id)).unwrap_or(&nothing);
+        let mut page_ends = reader.page_ends.clone();
         for record in records {
             let made = past
                 .versions
@@ -149,7 +150,10 @@ impl Feeds {
                 continue;
             }
             let before = before.map(|it| &it.1.items);
-            self.check(record, (before, made), reader, tally).map_err(wrong)?;
+            self.check(record, (before, made), &page_ends, tally).map_err(wrong)?;
+            if let Event::Page(page) = &record.event {
+                page_ends.extend(page.end.clone());
+            }
         }
         Ok(())
     }
@@ -158,7 +162,7 @@ impl Feeds {
         &self,
         record: &Record,
         (before, made): (Option<&Items>, &Made),
-        reader: &Reader,
+        page_ends: &BTreeSet<Bytes>,
         tally: &mut Tally,
     ) -> Result<(), &'static str> {
         let tells_settings =
@@ -199,7 +203,7 @@ impl Feeds {
                 let start = if page.start.is_empty() { 0 } else { number(&page.start) };
                 let range = made.items.range(start..page.end.as_ref().map_or(Key::MAX, number));
                 let given = page.items.iter().map(|it| (number(&it.key), item(it)));
-                (page.start.is_empty() || reader.page_ends.contains(&page.start))
+                (page.start.is_empty() || page_ends.contains(&page.start))
                     && given.eq(range.map(|(key, it)| (*key, *it)))
             }
         };

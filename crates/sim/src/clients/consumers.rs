@@ -41,7 +41,7 @@ struct Lane {
     /// If it is a worker's.
     take: Option<Take>,
     /// What its next poll acknowledges.
-    done: (Receipt, Vec<(PartitionId, Vec<Record>)>),
+    done: (Receipt, BTreeMap<PartitionId, Vec<Record>>),
 }
 
 impl Cluster {
@@ -172,15 +172,17 @@ impl Cluster {
         let Some(number) = number else { return Ok(true) };
         let (lane, mut pause) = (&mut self.consumers.lanes[number], self.dice.scale(MS..=200 * MS));
         if let Some(Response { result: Ok(Answer::Fed(batch)), .. }) = response {
-            let mut given = Vec::new();
+            let mut given = BTreeMap::<_, Vec<_>>::new();
             // The checks of feeds know only keys that have numbers.
             let players = &self.consumers.timers.players;
             for (id, _, stretch) in
                 batch.stretches.iter().filter(|it| players.iter().all(|of| of.id() != it.0))
             {
                 let records = stretch.clone().records().expect("a node has made them");
-                self.checks.feeds.delivered((lane.group, *id), &records, &mut self.tally)?;
-                given.push((*id, records));
+                given.entry(*id).or_default().extend(records);
+            }
+            for (id, records) in &given {
+                self.checks.feeds.delivered((lane.group, *id), records, &mut self.tally)?;
             }
             lane.done =
                 if self.dice.percent(90) { (batch.receipt(), given) } else { Default::default() };

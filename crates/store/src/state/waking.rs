@@ -2,7 +2,7 @@
 
 use super::{Stage, State};
 use crate::key_range::{Direction, KeyRange};
-use crate::timers::{PREFIX, Sight, bounds, due_ms};
+use crate::timers::{PREFIX, Search, Sight, due_ms};
 use crate::{Damage, Finding, Pages};
 
 const ALL: KeyRange = KeyRange { start: PREFIX.as_bytes(), end: Some(b"~wake0") };
@@ -26,24 +26,22 @@ impl State {
     /// Gets ready for [`Self::timers`].
     pub fn preload_for_timers(
         &mut self,
-        (queue, now_ms, limit): (&str, u64, usize),
+        search @ Search { limit, .. }: Search,
         pages: &mut dyn Pages,
     ) -> Result<(), Damage> {
-        let ((contents, mut pager), [start, now, end]) =
-            (self.parts(pages)?, bounds(queue, now_ms));
+        let ((contents, mut pager), [start, now, end]) = (self.parts(pages)?, search.bounds());
         contents.keys.preload_scan(range(&start, &now), Direction::Ascending, limit, &mut pager)?;
         contents.keys.preload_lowest(range(&now, &end), 1, &mut pager)?;
         contents.keys.preload_count(ALL, &mut pager)
     }
 
-    /// What a queue has at this time, with up to `limit` due timers. `None` until its restore has ended.
+    /// What a queue has. `None` until its restore has ended.
     pub fn timers(
         &mut self,
-        (queue, now_ms, limit): (&str, u64, usize),
+        search @ Search { now_ms, limit, .. }: Search,
         pages: &mut dyn Pages,
     ) -> Result<Option<Sight>, Damage> {
-        let ((contents, mut pager), [start, now, end]) =
-            (self.parts(pages)?, bounds(queue, now_ms));
+        let ((contents, mut pager), [start, now, end]) = (self.parts(pages)?, search.bounds());
         if contents.is_sealed || contents.stage != Stage::Open {
             let has_ended = contents.is_sealed || contents.stage == Stage::Retired;
             return Ok(has_ended.then(Sight::default));
@@ -59,6 +57,6 @@ impl State {
     }
 }
 
-fn range<'a>(start: &'a str, end: &'a str) -> KeyRange<'a> {
-    KeyRange { start: start.as_bytes(), end: Some(end.as_bytes()) }
+fn range<'a>(start: &'a [u8], end: &'a [u8]) -> KeyRange<'a> {
+    KeyRange { start, end: Some(end) }
 }

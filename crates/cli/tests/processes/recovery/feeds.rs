@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use edgeward_client::api::feed_record::Event;
-use edgeward_client::api::{FeedRecord, FeedRequest, call};
+use edgeward_client::api::{FeedRecord, FeedRequest, GetStatusRequest, call};
 use edgeward_client::{Client, Feed, Reason, RequestId};
 use edgeward_topology::NodeId;
 use futures_util::future::try_join_all;
@@ -12,6 +12,7 @@ use serde_json::Value as Json;
 
 use super::in_place::give;
 use super::issued::{HOUR, issue};
+use super::printed;
 use crate::support::{PATIENCE, TestCluster, until};
 
 /// Each partition's records without repeats, which must be in order.
@@ -57,6 +58,14 @@ impl TestCluster {
         let (client, token) = (self.client().await, self.run(&format!("token create {flags}")));
         client.set_token(token["secret"].as_str().unwrap()).unwrap();
         client
+    }
+
+    fn until_the_budget_is_kept(&self, group: &str) {
+        until("the budget to be kept", || {
+            let backlog = self.run(&format!("feed local {group} --backlog"));
+            let nodes = backlog["nodes"].as_array().unwrap();
+            nodes.iter().all(|it| it["kept_bytes"].as_u64() < Some(1 << 20))
+        });
     }
 
     fn until_nothing_is_kept(&self, group: &str) {
@@ -188,14 +197,7 @@ async fn a_group_that_falls_behind_is_told_where_and_is_given_the_keys() {
     for key in 0..5 {
         hoard.put(format!("k{key}"), vec![b'x'; 600_000]).await.unwrap();
     }
-    until("the budget to be kept", || {
-        let backlog = cluster.run("feed local late --backlog");
-        backlog["nodes"]
-            .as_array()
-            .unwrap()
-            .iter()
-            .all(|it| it["kept_bytes"].as_u64() < Some(1 << 20))
-    });
+    cluster.until_the_budget_is_kept("late");
     let is_done = |it: &Told| it.has_state("hoard") && it.events("small") == [Event::Change];
     let told = Told::default().by(&mut client.feed("local", "late"), is_done).await;
     let hoard = told.of("hoard");
@@ -356,4 +358,88 @@ async fn a_lag_is_never_less_than_the_age_of_an_unread_change_whoever_leads() {
     }
     cluster.start_and_wait();
     watch(second).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_group_begins_only_once_a_frozen_node_leads_nothing() {
+    let (cluster, frozen) = (TestCluster::running(1, &[]), NodeId(2));
+    let client = cluster.client_at("z0-s2").await;
+    let names = Vec::from_iter((0..10).map(|it| format!("p{it}")));
+    let write = async || {
+        let put = async |name: &String| client.partition("local", name.clone()).put("k", "v").await;
+        try_join_all(names.iter().map(put)).await.unwrap()
+    };
+    assert!(write().await.iter().any(|it| it.leader == Some(2)));
+    cluster.pause(frozen).unwrap();
+    cluster.until_metric(NodeId(0), "partitions_leaderless", |it| it > 0.0);
+    cluster.run("keyspace alter local --feed audit");
+    for node in [NodeId(0), NodeId(1)] {
+        let status = client
+            .cluster(Some(node.0.into()))
+            .await
+            .unwrap()
+            .get_status(GetStatusRequest {})
+            .await;
+        assert_eq!(status.unwrap().into_inner().stats.unwrap().leaderless, 0);
+    }
+    cluster.resume(frozen).unwrap();
+    write().await;
+    let is_done = |it: &Told| names.iter().all(|name| !it.of(name).is_empty());
+    let told = Told::default().by(&mut client.feed("local", "audit"), is_done).await;
+    assert!(told.0.values().flatten().all(|it| it.version == 2 && !it.request_id.is_empty()));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_key_that_may_not_administer_the_keyspace_grants_no_group() {
+    let cluster = TestCluster::running(1, &[]);
+    cluster.run("keyspace alter local --feed audit");
+    cluster.run("put local/ada gold 1");
+    for (access, is_granted) in [("read", false), ("write", false), ("admin", true)] {
+        cluster.run(&format!("signing-key generate {access}.key"));
+        cluster.run(&format!("signing-key add {access}.pub --access {access} --keyspace local"));
+        let mut sign =
+            cluster.operator("token create it --access read --keyspace local --feed audit");
+        let token = printed(
+            &sign.env("EDGEWARD_SIGNING_KEY", format!("{access}.key")).output().unwrap(),
+            0,
+        );
+        let client = cluster.client().await;
+        client.set_token(token["secret"].as_str().unwrap()).unwrap();
+        let told = client.feed("local", "audit").next().await.map(drop).map_err(|it| it.reason());
+        assert_eq!(told, if is_granted { Ok(()) } else { Err(Reason::Forbidden) }, "{access}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_group_that_is_one_change_behind_loses_nothing_to_an_idle_one() {
+    let cluster = TestCluster::running(1, &[]);
+    cluster.run("keyspace alter local --feed idle,prompt --feed-budget-mb 1");
+    let client = cluster.client().await;
+    let names = Vec::from_iter((0..9).map(|it| format!("p{it}")));
+    for name in &names {
+        client.partition("local", name.clone()).put("k", vec![b'x'; 100_000]).await.unwrap();
+    }
+    let mut feed = client.feed("local", "prompt");
+    Told::default().by(&mut feed, |it| it.0.len() == names.len()).await;
+    feed.close().await;
+    client.partition("local", "fresh").put("k", vec![b'x'; 300_000]).await.unwrap();
+    cluster.until_the_budget_is_kept("idle");
+    let told = Told::default().by(&mut client.feed("local", "prompt"), |it| !it.0.is_empty()).await;
+    assert_eq!(told.events("fresh"), [Event::Change]);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_lone_partition_that_is_behind_fills_its_batches() {
+    let cluster = TestCluster::running(1, &[]);
+    cluster.run("keyspace alter local --feed late");
+    let client = cluster.client().await;
+    for _ in 0..24 {
+        client.partition("local", "hot").put("k", vec![b'x'; 550_000]).await.unwrap();
+    }
+    let (mut feed, mut counts) = (client.feed("local", "late"), Vec::new());
+    while counts.iter().sum::<usize>() < 24 {
+        counts.push(feed.next().await.unwrap().len());
+        feed.ack();
+    }
+    assert!((2..=7).contains(counts.iter().max().unwrap()), "{counts:?}");
 }

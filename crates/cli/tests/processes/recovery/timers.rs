@@ -168,3 +168,46 @@ async fn only_write_access_sets_or_takes_a_timer_and_bad_input_is_refused() {
     let many = (0..65).map(|it| Box::pin(take(server.timers("local", format!("q{it}")))));
     assert_eq!(futures_util::future::select_all(many).await.0, Reason::Malformed);
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn players_that_send_one_request_id_get_a_timer_each_and_a_retry_with_any_token_sets_none() {
+    let cluster = TestCluster::running(1, &[]);
+    let client = async |who| cluster.client_with(&format!("{who} --access write")).await;
+    let player = async |who| client(format!("{who} --partition guild --partition bank")).await;
+    let (ada, bob, server) = (player("ada").await, player("bob").await, client("ada".into()).await);
+    let (write_id, trade_id) = (RequestId::generate(), RequestId::generate());
+    for client in [&ada, &bob, &ada, &server] {
+        let [guild, bank] = ["guild", "bank"].map(|it| client.partition("local", it));
+        let set = || craft("sword", Duration::ZERO);
+        assert!(guild.transact(set()).request_id(write_id).await.unwrap().applied);
+        let trade = client.trade([(&guild, set()), (&bank, set())]);
+        assert!(trade.request_id(trade_id).await.unwrap().applied);
+    }
+    for (name, count) in [("guild", 4), ("bank", 2)] {
+        assert_eq!(
+            paid_and_waiting(&server.partition("local", name)).await,
+            (String::new(), count)
+        );
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn every_due_timer_comes_beside_thousands_that_nobody_acknowledges() {
+    let cluster = TestCluster::running(1, &[]);
+    let client = cluster.client().await;
+    let crowd = (0..250).fold(Transaction::new(), |it, _| it.enqueue("craft", "x", Duration::ZERO));
+    let names = Vec::from_iter((0..8).map(|it| format!("p{it}")));
+    for name in names.iter().chain([&names[0]; 8]) {
+        let set = if *name == names[0] { crowd.clone() } else { craft("x", Duration::ZERO) };
+        client.partition("local", name.clone()).transact(set).await.unwrap();
+    }
+    // Their leases end at once, so the first partition always has more.
+    let mut timers = client.timers("local", "craft").lease(Duration::from_millis(1)).limit(200);
+    let mut seen = BTreeSet::new();
+    let all = async {
+        while seen.len() < 9 * 250 + 7 {
+            seen.extend(next(&mut timers).await.into_iter().map(|it| it.key));
+        }
+    };
+    tokio::time::timeout(PATIENCE, all).await.expect("some timers never came");
+}

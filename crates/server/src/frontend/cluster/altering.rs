@@ -1,23 +1,58 @@
 //! Changes a keyspace's feed.
+//!
+//! **The rule: a group or old values are granted only once no leader can commit without them.** A leader goes by its
+//! own catalog when it proposes. So every node that answers must have the change, every quorum must include one of
+//! those, and none of them may still follow a silent node. They give no new lead to a node that lacks the change.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
 use std::time::Duration;
 
-use edgeward_api::{self as api, Error, Reason};
+use edgeward_api::{self as api, Error, NodeStatus, Reason};
 use edgeward_node::feed::MAX_GROUPS;
 use edgeward_node::{Catalog, Failure, Level};
-use edgeward_topology::NodeId;
+use edgeward_topology::{NodeId, NodeState};
+use futures_util::future::join_all;
 use tokio::time::{Instant, sleep, timeout_at};
 
 use super::catalog::change_catalog;
 use super::keyspaces;
-use super::reliance::{gather_statuses, peers_up};
+use super::reliance::peers_up;
+use super::status::status;
+use crate::NodeHandle;
 use crate::frontend::caller::Caller;
 use crate::frontend::other_nodes::OtherNodes;
 use crate::frontend::{answers, requests};
 
 const LEAST_BUDGET_BYTES: u64 = 1 << 20;
 const PAUSE: Duration = Duration::from_millis(100);
+const STATUS_WITHIN: Duration = Duration::from_secs(2);
+/// For a node that is short of CPU.
+const LATE_STATUS_WITHIN: Duration = Duration::from_secs(5);
+
+type Statuses = BTreeMap<NodeId, NodeStatus>;
+
+/// Why a partition of this zone might still be changed by an earlier catalog.
+#[derive(Debug, PartialEq)]
+enum Obstacle<'a> {
+    /// Too many of its nodes are silent, or one that others hear.
+    Unheard(&'a str),
+    Unaware(&'a str),
+    Leads(&'a str),
+}
+
+impl fmt::Display for Obstacle<'_> {
+    fn fmt(&self, to: &mut fmt::Formatter) -> fmt::Result {
+        match self {
+            Self::Unheard(zone) | Self::Unaware(zone) => {
+                write!(to, "nodes of zone {zone} have yet to hear of it")
+            }
+            Self::Leads(zone) => {
+                write!(to, "a silent node of zone {zone} may still lead partitions")
+            }
+        }
+    }
+}
 
 pub(super) async fn alter(
     caller: &Caller,
@@ -30,17 +65,27 @@ pub(super) async fn alter(
     check(request)?;
     let catalog = change_catalog(caller, timeout, |it| change(it, request)).await?;
     if !request.add_feed_groups.is_empty() || request.old_values == Some(true) {
-        let mut unaware = String::from("some nodes");
+        let mut obstacle = String::from("some nodes have yet to hear of it");
         let spread = async {
-            while let Some(zone) = unaware_zone(&catalog, name, caller, others).await {
-                unaware = format!("nodes of zone {zone}");
+            let present = catalog.topology.nodes().filter(|it| it.state != NodeState::Removed);
+            let all = Vec::from_iter(present.map(|it| it.id));
+            let ask = |nodes, within| ask(nodes, within, &caller.handle, others);
+            let mut statuses = ask(all.clone(), STATUS_WITHIN).await;
+            while let Some(it) = first_obstacle(&catalog, name, &statuses) {
+                obstacle = it.to_string();
                 sleep(PAUSE).await;
+                statuses = ask(statuses.into_keys().collect(), LATE_STATUS_WITHIN).await;
+                // A silent node holds a round up for seconds, so it is asked only if its answer is needed.
+                if let Some(Obstacle::Unheard(_)) = first_obstacle(&catalog, name, &statuses) {
+                    let silent = all.iter().copied().filter(|it| !statuses.contains_key(it));
+                    statuses.extend(ask(silent.collect(), LATE_STATUS_WITHIN).await);
+                }
             }
         };
         if timeout_at(deadline, spread).await.is_err() {
             let message = format!(
-                "the change is saved, but {unaware} have yet to hear of it, and the feed may lack \
-                 what they commit until then: run this again to wait for them"
+                "the change is saved, but {obstacle}, and the feed may lack what is committed \
+                 there: run this again to wait for that"
             );
             let mut error = Error::new(Reason::TimedOut, message);
             error.set_fate(api::Fate::Unknown);
@@ -113,29 +158,50 @@ fn change(catalog: &mut Catalog, request: &api::AlterKeyspaceRequest) -> Result<
     Ok(())
 }
 
-/// A zone in which a partition might still be changed by an earlier catalog. A few silent hosts could commit nothing
-/// without the others, from which they would hear first.
-async fn unaware_zone(
-    catalog: &Catalog,
+fn first_obstacle<'a>(
+    catalog: &'a Catalog,
     name: &str,
-    caller: &Caller,
-    others: &OtherNodes,
-) -> Option<String> {
+    statuses: &Statuses,
+) -> Option<Obstacle<'a>> {
     let (topology, keyspace) = (&catalog.topology, &catalog.keyspaces[&catalog.resolve(name)]);
-    let statuses = gather_statuses(catalog, &caller.handle, others).await;
     let heard = BTreeSet::from_iter(statuses.values().flat_map(peers_up));
-    let is_behind = |node: &NodeId| match statuses.get(node) {
-        Some(status) => status.catalog_version < catalog.version,
-        None => heard.contains(node),
+    let is_behind = |it: &NodeStatus| it.catalog_version < catalog.version;
+    let is_unheard = |it: &NodeId| heard.contains(it) && !statuses.contains_key(it);
+    // A replica counts as leaderless while the leader that it knows of is down.
+    let may_follow_silent = |status: &NodeStatus| {
+        status.stats.as_ref().is_none_or(|it| {
+            it.counting || it.catalog_version < catalog.version || it.leaderless > 0
+        })
     };
     let mut zones =
         topology.zones().iter().filter(|it| keyspace.allows(it) && !catalog.is_given_up(&it.name));
-    let zone = zones.find(|zone| {
+    zones.find_map(|zone| {
         let is_silent = |it: &&NodeId| !statuses.contains_key(it) && !catalog.is_expected(**it);
         let hosts = BTreeSet::from_iter(
             zone.nodes.iter().filter(is_silent).map(|it| topology.host_of(*it)),
         );
-        zone.nodes.iter().any(is_behind) || hosts.len() > keyspace.tolerance.f_d.into()
-    });
-    zone.map(|it| it.name.clone())
+        let answers = || zone.nodes.iter().filter_map(|it| statuses.get(it));
+        if zone.nodes.iter().any(is_unheard) || hosts.len() > keyspace.tolerance.f_d.into() {
+            Some(Obstacle::Unheard(&zone.name))
+        } else if answers().any(is_behind) {
+            Some(Obstacle::Unaware(&zone.name))
+        } else {
+            (!hosts.is_empty() && answers().any(may_follow_silent))
+                .then_some(Obstacle::Leads(&zone.name))
+        }
+    })
+}
+
+/// The statuses of those that answer.
+async fn ask(
+    nodes: Vec<NodeId>,
+    within: Duration,
+    handle: &NodeHandle,
+    others: &OtherNodes,
+) -> Statuses {
+    let ask = async |node| match node == handle.me() {
+        true => Some((node, status(handle))),
+        false => Some((node, others.status(node, within).await?)),
+    };
+    join_all(nodes.into_iter().map(ask)).await.into_iter().flatten().collect()
 }

@@ -204,6 +204,9 @@ impl Recovery {
         };
         let entries = request.entries.iter().map(|entry| self.rebuild(&address, entry));
         let entries = entries.collect::<Result<Vec<_>, _>>()?;
+        if trade_records::lacks_level(&request, self.catalog.level) {
+            self.check_newest().await?;
+        }
         let terms = trade_records::terms(&request, self.catalog.level)?;
         let mut part = Restore { terms, ..part(request) };
         super::restores::check_trades(&self.caller, &self.catalog, &address, &part)?;
@@ -532,14 +535,25 @@ impl Recovery {
         if !self.catalog.keyspaces.contains_key(&edition) {
             return Err(self.deny(answers::failure(&Failure::NoSuchKeyspace(given.into()))).await);
         }
+        // Its drop may have ended, and a new keyspace have taken the name.
+        if self.catalog.is_closed(&edition) && edgeward_node::edition::public_name(given) == given {
+            let newest = newest_catalog(&self.caller.handle, Instant::now() + self.timeout).await;
+            if !newest.is_ok_and(|(it, _)| it.resolve(given) == edition && it.is_closed(&edition)) {
+                return Err(Error::new(Reason::NotServing, OLD_CATALOG));
+            }
+        }
         Ok(edition)
     }
 
     /// Gives a final `error` about a name that this node's catalog lacks, unless that may be old.
     async fn deny(&self, error: Error) -> Error {
+        self.check_newest().await.err().unwrap_or(error)
+    }
+
+    async fn check_newest(&self) -> Result<(), Error> {
         match newest_catalog(&self.caller.handle, Instant::now() + self.timeout).await {
-            Ok((newest, _)) if newest.version <= self.catalog.version => error,
-            _ => Error::new(Reason::NotServing, OLD_CATALOG),
+            Ok((newest, _)) if newest.version <= self.catalog.version => Ok(()),
+            _ => Err(Error::new(Reason::NotServing, OLD_CATALOG)),
         }
     }
 

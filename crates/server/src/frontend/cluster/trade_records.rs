@@ -38,6 +38,13 @@ pub(super) fn take_sums(changes: &mut [Change]) -> Vec<api::export_changes_respo
     changes.iter_mut().filter_map(take).collect()
 }
 
+/// Whether [`terms`] would refuse the part, or drop its saved trades, only because of the level. The root must confirm that.
+pub(super) fn lacks_level(part: &api::RestorePartitionRequest, level: Level) -> bool {
+    let has_trades = part.source.as_ref().is_some_and(|it| it.trades.is_some());
+    level < Level::FOURTH
+        && (has_trades || !matches!(part.guard(), Asked::Unspecified | Asked::None))
+}
+
 /// `None` below level 4, where no partition counts its trades.
 pub(super) fn terms(
     part: &api::RestorePartitionRequest,
