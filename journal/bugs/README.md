@@ -196,6 +196,12 @@ Tokens that had ended, and clients that could stop a node.
 
 ## Recovery
 
+- [An erasure waited for a restore that nothing makes](an-erasure-that-waited-for-a-restore.md)
+- [A restore that stopped while sealing refused clients until somebody noticed](a-restore-that-stopped-while-sealing.md)
+- [A write applied twice across a whole restore](an-id-that-was-ahead-of-a-restore.md)
+- [A roll left keyspaces out, and brought back what had ended](what-a-roll-wanted.md)
+- [A trail was preferred to a salvage that had more](a-trail-that-beat-a-salvage.md)
+- [A rolled decider kept its part of a trade, and its partner dropped its own](a-rolled-decider.md)
 - [A recorder fell behind with idle cores, and nothing told of its gaps](a-recorder-that-fell-behind.md)
 - [A recorder deleted what rewinds needed, and kept what nobody did](what-a-recorder-kept.md)
 - [A recorder's one label lost its past, its start, or a group](a-recorders-label.md)

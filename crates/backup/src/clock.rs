@@ -8,6 +8,8 @@ use std::time::{Instant, SystemTime, UNIX_EPOCH};
 
 use edgeward_client::{Error, Reason};
 
+/// How far two nodes' agreed times may differ.
+pub(crate) const SKEW_MS: u64 = 1000;
 /// As far as a client's clock may be ahead of the agreed time, that may be ahead of an operator's.
 const MAX_LEAD_MS: u64 = 60_000;
 

@@ -327,7 +327,7 @@ impl Ruins {
 }
 
 /// Every edition under its own name, even those that no client reaches, each with what the backups hold of it.
-async fn editions<'a>(
+pub(crate) async fn editions<'a>(
     admin: &Admin,
     holdings: &Holdings<'a>,
 ) -> Result<Vec<(Keyspace, Holdings<'a>)>> {

@@ -31,6 +31,9 @@ pub struct Editions {
     pub stage: Stage,
     /// Their partitions begin at this version or above.
     pub first_version: u64,
+    /// Lets the nodes finish it if this run stops while clients are refused, and says whether they may do so although
+    /// other keyspaces have had partitions.
+    pub despite_others: Option<bool>,
     replaced: Vec<String>,
     request: BeginEditionsRequest,
 }
@@ -61,10 +64,12 @@ impl Editions {
     }
 
     /// Those that an earlier run has begun, unless they have been abandoned. It changes nothing.
+    /// If they were published, and have been dropped since, their number is zero.
     pub async fn find(admin: &Admin, mark: u64, keyspaces: &[Keyspace]) -> Result<Option<Self>> {
         let (keyspaces, only_find) = (keyspaces.to_vec(), true);
         let request = BeginEditionsRequest { mark, keyspaces, only_find, above_version: 0 };
-        Ok(Some(Self::ask(admin, request).await?).filter(|it| it.number > 0))
+        Ok(Some(Self::ask(admin, request).await?)
+            .filter(|it| it.number > 0 || it.stage == Stage::Published))
     }
 
     /// The edition into which a keyspace is loaded.
@@ -136,7 +141,7 @@ impl Editions {
     async fn begin_afresh(&mut self, admin: &Admin, above_version: u64) -> Result<Publication> {
         let request =
             BeginEditionsRequest { above_version, only_find: false, ..self.request.clone() };
-        *self = Self::ask(admin, request).await?;
+        *self = Self { despite_others: self.despite_others, ..Self::ask(admin, request).await? };
         Ok(if self.stage == Stage::Published { Publication::Done } else { Publication::Outgrown })
     }
 
@@ -158,7 +163,7 @@ impl Editions {
         })?;
         let stage = it.stage();
         let api::Editions { number, first_version, replaced, .. } = it;
-        Ok(Self { number, stage, first_version, replaced, request })
+        Ok(Self { number, stage, first_version, despite_others: None, replaced, request })
     }
 
     async fn advance(&mut self, admin: &Admin, step: Step, highest_version: u64) -> Result<()> {
@@ -166,7 +171,7 @@ impl Editions {
             number: self.number,
             step: step.into(),
             highest_version,
-            despite_others: false,
+            despite_others: self.despite_others,
         };
         let editions = admin.change(async |mut it| it.advance_editions(request).await).await;
         if editions.as_ref().is_err_and(|it| it.reason() == Reason::Overtaken) {

@@ -9,7 +9,11 @@ use std::collections::BTreeSet;
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use edgeward_client::api::keyspace::State;
-use edgeward_client::api::{ErasePartitionRequest, Keyspace, ListKeyspacesRequest, ends_at_ms};
+use edgeward_client::api::list_partitions_response::Entry;
+use edgeward_client::api::{
+    ErasePartitionRequest, Keyspace, ListKeyspacesRequest, ListPartitionsRequest, ends_at_ms,
+    registry_of,
+};
 use edgeward_client::{Error, Reason, RequestId};
 use futures_util::{StreamExt, TryStreamExt, stream};
 
@@ -44,6 +48,9 @@ pub async fn erase(
         // A match's name is never used again.
         let mut version = if ends_at_ms(name).is_some() { u64::MAX } else { 0 };
         for it @ Keyspace { edition, .. } in &editions {
+            if it.state() != State::Published && is_written_off(admin, edition, name).await? {
+                continue;
+            }
             let erased = erase_in(admin, edition, name, id).await;
             let erased = erased
                 .with_context(|| format!("cannot erase {edition}/{}", name.escape_ascii()))?;
@@ -101,6 +108,29 @@ async fn foreign_backups(root: &Place, keyspace: &str, cluster_id: &str) -> Resu
         Err(error) => Some(format!("{error:#}")),
     });
     Ok(foreign.collect().await)
+}
+
+/// Nothing is restored into an edition that does not serve, so no node will have such a partition again.
+async fn is_written_off(admin: &Admin, edition: &str, name: &Bytes) -> Result<bool> {
+    let mut request = ListPartitionsRequest {
+        keyspace: edition.into(),
+        prefix: name.clone(),
+        ..Default::default()
+    };
+    let has_no_members = |all: &[Entry], name: &[u8]| {
+        all.iter().any(|it| it.partition == name && it.zones.is_empty())
+    };
+    let mut listing = admin.list_pages(request.clone()).await?;
+    if let Some(registry) = registry_of(name) {
+        if has_no_members(&listing.registries, &registry) {
+            return Ok(true);
+        }
+        if listing.registries.iter().any(|it| it.partition == registry) {
+            request.registry = registry.into();
+            listing = admin.list_pages(request).await?;
+        }
+    }
+    Ok(has_no_members(&listing.entries, name))
 }
 
 async fn erase_in(

@@ -66,7 +66,6 @@ impl<'a> Recorder<'a> {
             let change = AlterKeyspaceRequest { keyspace, add_feed_groups, ..Default::default() };
             admin.client.alter_keyspace(change).await?;
             let now = admin.now(trail.keyspace()).await?;
-            ensure!(now.is_agreed, "the cluster has no agreed time, to date the trail by");
             trail.note(&Note::Joined(number, group.clone(), now.ms)).await?;
         }
         let last_file = trail.last_file().await?.unwrap_or_default().1.into();

@@ -9,7 +9,7 @@
 //! `follow` appends a feed to a `trail`, whose records `replay` lays over images: for `roll`, to take lost partitions forward, and for a `rewind` to any moment.
 //! `chain` judges whether they lead there, and the recorder's `progress` vouches for a moment before a loss.
 //! `reach` says which times a trail has, and `upkeep` gives it backups and prunes it. A `partial` answer says what it lacks.
-//! `partners` names the trades that this may cut.
+//! A `last_copy` may be later than a trail. `dealings` finishes the trades of what is rolled, and `partners` names those that stay cut.
 //! `schedule` keeps a series of backups, `lines` exports JSON lines, and `import` loads them. `sites` places what is loaded. `dropping` removes a keyspace.
 //! `erase` removes a partition, and notes that among the `erasures` that restores heed.
 //! `vanished` finds a partition that has no replica at all, and `forks` the replicas whose writes their partitions have lost.
@@ -22,6 +22,7 @@ mod clock;
 mod contents;
 mod cut;
 mod damage;
+mod dealings;
 mod directory;
 mod dropping;
 mod editions;
@@ -36,6 +37,7 @@ mod format;
 mod image;
 mod import;
 mod in_place;
+mod last_copy;
 mod lease;
 mod lines;
 mod listed;
@@ -84,6 +86,7 @@ pub use lines::{Copied, Names, export};
 pub use loader::Tally;
 pub use lost::{Recovery, Replacement, foresee, replace};
 pub use partial::Partial;
+pub use partners::Risks;
 pub use place::Place;
 pub use restore::restore;
 pub use rewind::{Rewind, Undone};

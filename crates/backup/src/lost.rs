@@ -24,7 +24,7 @@ use crate::evidence::{Errand, Inquiry};
 use crate::image::{Expiry, Image, public_name};
 use crate::loader::{Loader, hash, usable_sites};
 use crate::own_copy::Source;
-use crate::partners::Partners;
+use crate::partners::{Partners, Risks};
 use crate::sites::Unpinned;
 use crate::survey::{judge, list};
 use crate::target::refuse_losses;
@@ -61,7 +61,7 @@ pub async fn replace(
     admin: &Admin,
     recovery: &Recovery<'_>,
     mut survey: Survey,
-) -> Result<(Vec<Replacement>, Vec<String>, Unpinned)> {
+) -> Result<(Vec<Replacement>, Risks, Unpinned)> {
     let check_time = |survey: &Survey| {
         check_time(survey.agreed_ms).map_err(|error| anyhow!("cannot restore: {error}"))
     };
@@ -114,8 +114,8 @@ pub async fn replace(
         return Err(not_gone(&survey));
     }
     let tally = loader.finish();
-    let mut risks = partners.ask(admin, gone_zone(&survey)).await;
-    risks.extend(tally.dropped_trades.iter().map(|it| it.escape_ascii()).map(|name| {
+    let mut risks = partners.ask(admin, &survey).await;
+    risks.named.extend(tally.dropped_trades.iter().map(|it| it.escape_ascii()).map(|name| {
         format!("{name} had trades under way, which below level 3 may be left half applied")
     }));
     tally.occupied.iter().for_each(|name| _ = names.remove(name));
@@ -188,8 +188,8 @@ impl Recovery<'_> {
                 unsure: version.saturating_sub(committed),
                 ..Image::of(partition.clone(), 0, page)
             };
-            let is_newer =
-                saved.map_or(!copy.moment.unsettled.is_empty(), |it| it.is_earlier_than(&copy));
+            let is_newer = saved.is_some_and(|it| it.is_earlier_than(&copy))
+                || copy.has_trades() && saved.is_none_or(|it| it.is_uncompared_with(version));
             ensure!(!is_newer, unsaved(node, partition));
         }
         Ok(())
@@ -382,19 +382,11 @@ impl Recovery<'_> {
 }
 
 /// The items that [`replace`] may lose or double. It changes nothing.
-pub async fn foresee(
-    admin: &Admin,
-    holdings: &Holdings<'_>,
-    survey: &Survey,
-) -> Result<Vec<String>> {
+pub async fn foresee(admin: &Admin, holdings: &Holdings<'_>, survey: &Survey) -> Result<Risks> {
     let names =
         survey.lost.iter().map(|it| &it.partition).chain(&survey.awaiting).cloned().collect();
     let partners = mend(holdings, survey, &names, None).await?;
-    Ok(partners.ask(admin, gone_zone(survey)).await)
-}
-
-fn gone_zone(survey: &Survey) -> Option<&str> {
-    (survey.cause() == Cause::Zone).then_some(survey.zone())
+    Ok(partners.ask(admin, survey).await)
 }
 
 /// Has the `loader` load all of `names` but the registries, and the issued names that have just finished.

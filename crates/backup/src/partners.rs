@@ -2,21 +2,26 @@
 //! It names every transfer too that has a ticket, and one end in a lost partition.
 //!
 //! It goes by the partitions' times and their last few partners, so it is advice to an operator, and no guard.
+//! It says whom it could not ask.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::Result;
 use bytes::Bytes;
 use edgeward_client::Error;
+use edgeward_client::api::Keyspace;
+use edgeward_client::api::list_partitions_response::Entry;
 use futures_util::{StreamExt, stream};
 use tokio::time::timeout;
 
-use crate::Admin;
 use crate::admin::ATTEMPT;
 use crate::cut::Name;
+use crate::dealings::cut_between;
+use crate::evidence::{Errand, Inquiry, rank};
 use crate::image::{Image, Partner, Trades, public_name};
 use crate::source::{Source, has_ended};
 use crate::transfers::{End, Records};
+use crate::{Admin, Cause, Survey, own_copy};
 
 /// A backup's clock and a partition's may be this far apart.
 const SKEW_MS: u64 = 1000;
@@ -29,18 +34,42 @@ pub(crate) struct Partners<'a> {
     /// Those that were rolled along a trail. They make no cut with each other.
     rolled: Vec<Name>,
     risks: BTreeSet<String>,
+    /// The earliest of the times until which the images are complete.
+    complete_ms: u64,
+    forgetful: Vec<String>,
+}
+
+/// What a recovery may cost partitions that are not lost.
+#[derive(Debug, Default)]
+pub struct Risks {
+    /// A line for each trade or transfer.
+    pub named: BTreeSet<String>,
+    /// What could not be asked, and so may have any.
+    pub unasked: Vec<String>,
+    /// The partitions that have had more partners since the images than they remember.
+    pub forgetful: Vec<String>,
 }
 
 impl<'a> Partners<'a> {
     /// One that has no image has made no trade.
     pub(crate) fn new(edition: &'a str, lost: &BTreeSet<Bytes>) -> Self {
         let saved = lost.iter().map(|name| (name.clone(), <_>::default())).collect();
-        Self { keyspace: public_name(edition), saved, rolled: Vec::new(), risks: BTreeSet::new() }
+        let (rolled, risks, forgetful) = Default::default();
+        Self {
+            keyspace: public_name(edition),
+            saved,
+            rolled,
+            risks,
+            complete_ms: u64::MAX,
+            forgetful,
+        }
     }
 
     pub(crate) fn note(&mut self, image: &Image, is_salvaged: bool) {
         let trades = image.moment.trades.clone().unwrap_or_default();
         self.saved.insert(image.name.clone(), (image.read_at_ms, trades));
+        self.complete_ms =
+            Some(image.read_at_ms).filter(|it| *it > 0).unwrap_or(u64::MAX).min(self.complete_ms);
         let name = Name { keyspace: self.keyspace.into(), partition: image.name.clone() };
         let mut records = Records::default();
         records.note(&name, &image.keys);
@@ -48,43 +77,52 @@ impl<'a> Partners<'a> {
         self.rolled.extend((is_salvaged && image.read_at_ms > 0).then_some(name));
     }
 
-    /// Asks every partition that is not lost, and has a member outside a zone that is `gone`.
-    pub(crate) async fn ask(mut self, admin: &Admin, gone: Option<&str>) -> Vec<String> {
+    /// Asks every partition that is not lost.
+    pub(crate) async fn ask(mut self, admin: &Admin, survey: &Survey) -> Risks {
         for name in std::mem::take(&mut self.rolled) {
             self.compare(&name, &self.saved[&name.partition].1.clone());
         }
         let keyspaces =
             if self.saved.is_empty() { Ok(Vec::new()) } else { admin.client.keyspaces().await };
-        let mut is_whole = keyspaces.is_ok();
-        for keyspace in keyspaces.unwrap_or_default() {
-            is_whole &= self.ask_in(admin, &keyspace.name, gone).await.unwrap_or(false);
+        let mut unasked =
+            Vec::from_iter(keyspaces.as_ref().err().map(|it| format!("any keyspace ({it})")));
+        for Keyspace { name, .. } in keyspaces.unwrap_or_default() {
+            let inquiry = Inquiry { keyspace: name, ..survey.inquiry.clone() };
+            match self.ask_in(admin, &inquiry).await {
+                Ok(names) => unasked.extend(names.iter().map(Name::to_string)),
+                Err(error) => unasked.push(format!("{} ({error:#})", inquiry.keyspace)),
+            }
         }
-        let unasked =
-            "some partitions could not be asked whether they have traded with the lost ones";
-        self.risks.into_iter().chain((!is_whole).then(|| unasked.into())).collect()
+        Risks { named: self.risks, unasked, forgetful: self.forgetful }
     }
 
-    /// Returns whether all have answered.
-    async fn ask_in(&mut self, admin: &Admin, keyspace: &str, gone: Option<&str>) -> Result<bool> {
-        let (mut entries, _) = admin.partitions_heard(keyspace, Bytes::new()).await?.into_parts();
-        entries.retain(|it| {
-            it.zones.iter().any(|zone| Some(zone.as_str()) != gone)
-                && !(keyspace == self.keyspace && self.saved.contains_key(&it.partition))
-        });
-        let names = entries
-            .into_iter()
-            .map(|it| Name { keyspace: keyspace.into(), partition: it.partition });
-        let read = async |name: Name| {
+    /// Returns those that may be alive, and have not answered.
+    async fn ask_in(&mut self, admin: &Admin, inquiry: &Inquiry) -> Result<Vec<Name>> {
+        let (keyspace, gone) =
+            (&*inquiry.keyspace, (inquiry.cause == Cause::Zone).then_some(&inquiry.zone));
+        let (mut entries, unread) =
+            admin.partitions_heard(keyspace, Bytes::new()).await?.into_parts();
+        entries.retain(|it| it.zones.iter().any(|zone| Some(zone) != gone));
+        // The matches of a registry that is lost too may have moved out.
+        let mut heard = Vec::new();
+        for registry in &unread {
+            let names = inquiry.names(admin, registry).await?.into_iter();
+            heard.extend(names.map(|partition| Entry { partition, ..Entry::default() }));
+        }
+        entries.extend(survivors(admin, inquiry, heard).await.into_iter().map(|it| it.0));
+        entries.retain(|it| !(keyspace == self.keyspace && self.saved.contains_key(&it.partition)));
+        let name_of =
+            |it: &Entry| Name { keyspace: keyspace.into(), partition: it.partition.clone() };
+        let read = async |entry: Entry| {
             admin.pay(0).await;
-            let traces = timeout(ATTEMPT, traces(admin, &name)).await;
-            (name, traces)
+            (timeout(ATTEMPT, traces(admin, &name_of(&entry))).await, entry)
         };
-        let (mut reads, mut is_whole) =
-            (stream::iter(names).map(&read).buffer_unordered(admin.pace.reads), true);
-        while let Some((name, traces)) = reads.next().await {
+        let (mut reads, mut silent) =
+            (stream::iter(entries).map(&read).buffer_unordered(admin.pace.reads), Vec::new());
+        while let Some((traces, entry)) = reads.next().await {
             match traces {
                 Ok(Ok((trades, ends))) => {
-                    self.compare(&name, &trades);
+                    self.compare(&name_of(&entry), &trades);
                     let is_lost = |it: &&End| {
                         it.record.keyspace == self.keyspace
                             && self.saved.contains_key(&it.record.partition)
@@ -92,11 +130,23 @@ impl<'a> Partners<'a> {
                     let risks = Vec::from_iter(ends.iter().filter(is_lost).map(in_doubt));
                     self.risks.extend(risks);
                 }
-                Ok(Err(error)) => is_whole &= has_ended(&error),
-                Err(_) => is_whole = false,
+                Ok(Err(error)) if has_ended(&error) => {}
+                _ => silent.push(entry),
             }
         }
-        Ok(is_whole)
+        let mut unasked = Vec::new();
+        // One that holds keys for a decider which is lost too gives no page, but its nodes do.
+        for (entry, node) in survivors(admin, inquiry, silent).await {
+            let partition = &entry.partition;
+            let read = async {
+                own_copy::Source { admin, keyspace, partition, node: node? }.end().await.ok()
+            };
+            match read.await.and_then(|it| it.summary?.trades) {
+                Some(trades) => self.compare(&name_of(&entry), &trades.into()),
+                None => unasked.push(name_of(&entry)),
+            }
+        }
+        Ok(unasked)
     }
 
     fn compare(&mut self, survivor: &Name, its: &Trades) {
@@ -107,11 +157,32 @@ impl<'a> Partners<'a> {
             if lost.at_ms + SKEW_MS >= *complete_ms
                 && !saved.partners.iter().any(|it| it.is_as_late_as(&trade))
             {
-                self.risks
-                    .insert(format!("{lost} may go back to before its last trade with {survivor}"));
+                self.risks.insert(cut_between(lost, survivor));
             }
         }
+        if its.forgotten_until_ms > self.complete_ms {
+            self.forgetful.push(survivor.to_string());
+        }
     }
+}
+
+/// Leaves out those that the nodes know to be lost, or to have ended. Each comes with the node that has its best copy.
+async fn survivors(
+    admin: &Admin,
+    inquiry: &Inquiry,
+    entries: Vec<Entry>,
+) -> Vec<(Entry, Option<u32>)> {
+    let names = Vec::from_iter(entries.iter().map(|it| it.partition.clone()));
+    let findings = inquiry.inspect(admin, &names, Errand::None).await;
+    let judge = |entry: Entry| {
+        let (name, listed) = (&entry.partition, Some(&entry).filter(|it| !it.members.is_empty()));
+        let newest = findings.partitions.get(name).and_then(|it| it.newest.as_ref());
+        let is_over =
+            newest.is_some_and(|it| it.members.is_empty() && rank(it.floor) >= rank(entry.floor));
+        let node = inquiry.copies(&findings, (name, 0), listed).remnant.map(|it| it.node);
+        (!is_over && !inquiry.is_lost(&findings, name, listed)).then_some((entry, node))
+    };
+    entries.into_iter().filter_map(judge).collect()
 }
 
 /// What a live partition remembers of its trades, and its tickets and their parcels.

@@ -42,6 +42,8 @@ pub struct Saved {
     /// The last ballot in which its node had accepted writes, if that is known.
     stamp: Option<Rank>,
     unversioned: Unversioned,
+    /// The last version that a salvage has of any node's copy, whether or not that is the best.
+    copied: Option<u64>,
 }
 
 /// What may change while the version stays.
@@ -68,9 +70,23 @@ enum Origin {
 }
 
 impl Saved {
-    /// Whether `remnant` has writes that this lacks, and would be restored in its place.
+    /// Whether `remnant` has writes that this lacks, and would or might be restored in its place.
     pub(crate) fn is_older_than(self, remnant: Remnant) -> bool {
         self.is_extended_by(Self::of(remnant))
+            || remnant.version > self.version && self.is_uncompared_with(remnant.version)
+    }
+
+    /// Whether it is from a trail, and only a salvage could show whether a copy of this version goes on from it.
+    pub(crate) fn is_uncompared_with(self, version: u64) -> bool {
+        self.unversioned.origin == Origin::Trail && self.copied < Some(version)
+    }
+
+    /// Whether a node's copy, which a trail has confirmed, adds anything to this.
+    pub(crate) fn lacks_any_of(self, image: &Image) -> bool {
+        let other = Self::of_image(image);
+        self.unversioned.origin == Origin::Trail && self.version <= other.version
+            || other.committed > self.committed
+            || self.is_followed_by(other)
     }
 
     fn of(Remnant { committed, version, stamp, .. }: Remnant) -> Self {
@@ -116,6 +132,7 @@ impl Saved {
             is_deleted,
             stamp,
             unversioned,
+            copied: (image.read_at_ms == 0).then_some(version),
         }
     }
 
@@ -161,57 +178,71 @@ impl<'a> Holdings<'a> {
         Ok(holdings)
     }
 
+    /// With the backups that `all` has after those that were read.
+    pub async fn with(mut self, all: &'a [Backup]) -> Result<Self> {
+        let own = self.backups.first().map(|it| &it.manifest.keyspace);
+        for backup in all[self.all.len()..].iter().filter(|it| Some(&it.manifest.keyspace) == own) {
+            self.backups.push(backup);
+            self.add(self.backups.len() - 1).await?;
+        }
+        Ok(Self { all, ..self })
+    }
+
     /// What the same backups hold of another keyspace.
     pub(crate) async fn of(&self, admin: &Admin, keyspace: &str) -> Result<Self> {
         let mut backups = Vec::from_iter(
             self.all.iter().filter(|it| it.manifest.keyspace == public_name(keyspace)),
         );
         let found = admin.keyspace(keyspace).await?.unwrap_or_default();
-        if matches!(found.state(), State::Replaced | State::Hidden | State::Abandoned) {
-            backups.retain(|it| is_of_edition(&it.manifest, &found));
-        }
+        // A salvage may have been picked up only for lying beside a backup.
+        let serves = matches!(found.state(), State::Published | State::Sealing);
+        backups.retain(|Backup { manifest: it, .. }| {
+            serves && it.salvaged.is_none() || is_of_edition(it, &found)
+        });
         for backup in &backups {
             check_origin(admin, &found, keyspace, backup).await?;
         }
-        let mut partitions = BTreeMap::<Bytes, Saved>::new();
-        let mut listed_by = BTreeMap::new();
-        let mut oldest_first: Vec<_> = backups.iter().enumerate().collect();
-        oldest_first.sort_by_key(|(_, backup)| backup.manifest.started_ms);
-        for (at, backup) in oldest_first {
-            let mut older = std::mem::take(&mut partitions);
-            let mut registries = BTreeMap::new();
-            let note = |image: &Image| {
-                let this = Saved { backup: at, ..Saved::of_image(image) };
-                let this = if backup.manifest.salvaged.is_some() { this.salvaged() } else { this };
-                if is_registry(&image.name) && backup.manifest.salvaged.is_none() {
-                    registries.insert(image.name.clone(), this);
-                }
-                let best = older.remove(&image.name).unwrap_or(this);
-                // A later version has all that an earlier one had, so it is complete for as long.
-                let best = Saved {
-                    complete_ms: best.complete_ms.max(this.complete_ms),
-                    ..this.better(best)
-                };
-                partitions.insert(image.name.clone(), best);
-            };
-            backup.verify_each(note).await?;
-            for name in partitions.keys().filter(|_| backup.manifest.cluster_id.is_some()) {
-                if let Some(registry) = registry_of(name).and_then(|it| registries.get(&it[..])) {
-                    listed_by.entry(name.clone()).or_insert(*registry);
-                }
-            }
-            older.retain(|name, saved| {
-                !has_finished(name, &backups[saved.backup].manifest, &backup.manifest)
-            });
-            partitions.append(&mut older);
+        let mut oldest_first = Vec::from_iter(0..backups.len());
+        oldest_first.sort_by_key(|at| backups[*at].manifest.started_ms);
+        let mut this = Self { backups, all: self.all, ..Self::default() };
+        for at in oldest_first {
+            this.add(at).await?;
         }
-        let mut fragments = BTreeMap::<_, Vec<_>>::new();
-        for backup in &backups {
-            for fragment in &backup.manifest.fragments {
-                fragments.entry(fragment.partition.clone()).or_default().push((*backup, fragment));
+        Ok(this)
+    }
+
+    /// Verifies one of its backups, which is no older than those so far.
+    async fn add(&mut self, at: usize) -> Result<()> {
+        let Self { backups, partitions, listed_by, fragments, .. } = self;
+        let (backup, mut older, mut registries) =
+            (backups[at], std::mem::take(partitions), BTreeMap::new());
+        let note = |image: &Image| {
+            let this = Saved { backup: at, ..Saved::of_image(image) };
+            let this = if backup.manifest.salvaged.is_some() { this.salvaged() } else { this };
+            if is_registry(&image.name) && backup.manifest.salvaged.is_none() {
+                registries.insert(image.name.clone(), this);
+            }
+            let best = older.remove(&image.name).unwrap_or(this);
+            // A later version has all that an earlier one had, so it is complete for as long.
+            let (complete_ms, copied) =
+                (best.complete_ms.max(this.complete_ms), best.copied.max(this.copied));
+            partitions
+                .insert(image.name.clone(), Saved { complete_ms, copied, ..this.better(best) });
+        };
+        backup.verify_each(note).await?;
+        for name in partitions.keys().filter(|_| backup.manifest.cluster_id.is_some()) {
+            if let Some(registry) = registry_of(name).and_then(|it| registries.get(&it[..])) {
+                listed_by.entry(name.clone()).or_insert(*registry);
             }
         }
-        Ok(Self { backups, all: self.all, partitions, listed_by, fragments })
+        older.retain(|name, saved| {
+            !has_finished(name, &backups[saved.backup].manifest, &backup.manifest)
+        });
+        partitions.append(&mut older);
+        for fragment in &backup.manifest.fragments {
+            fragments.entry(fragment.partition.clone()).or_default().push((backup, fragment));
+        }
+        Ok(())
     }
 
     /// `None` if no backup has the partition.

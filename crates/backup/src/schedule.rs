@@ -11,12 +11,10 @@ use std::collections::BTreeSet;
 
 use anyhow::{Result, ensure};
 
+use crate::clock::SKEW_MS;
 use crate::format::stamp_in;
 use crate::take::{delete_all, describe_cut, take_verified};
 use crate::{Admin, Backup, Manifest, Place};
-
-/// How far two nodes' agreed times may differ.
-const SKEW_MS: u64 = 1000;
 
 /// The scheduled backups of one keyspace in one location.
 pub struct Series<'a> {

@@ -46,6 +46,8 @@ pub(crate) struct About {
     pub(crate) unsettled: Vec<String>,
     /// The partitions that have lost their expiries, escaped.
     pub(crate) without_expiry: Vec<String>,
+    /// Partitions that it lacks because they had ended may have applied requests whose IDs are up to this time.
+    pub(crate) ids_until_ms: u64,
     /// Any other ways in which it may not be of one moment.
     pub(crate) doubts: Vec<String>,
 }
@@ -81,6 +83,7 @@ impl Supply for Backup {
             predates_cuts: it.format < FIRST_CUT_FORMAT,
             unsettled: it.unsettled,
             without_expiry: it.without_expiry,
+            ids_until_ms: it.ended_ids_until_ms.unwrap_or(0),
             doubts: Vec::new(),
         }
     }

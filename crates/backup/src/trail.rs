@@ -92,6 +92,11 @@ impl Trail {
         self.names().1
     }
 
+    /// Ends the name of each backup that is deleted with its hours.
+    pub(crate) fn suffix_of_own_backups(&self) -> String {
+        format!("-{}-recorded", self.cluster_id())
+    }
+
     fn names(&self) -> (&str, &str) {
         let both = self.place.file_name().strip_suffix(SUFFIX).unwrap_or_default();
         both.rsplit_once('-').unwrap_or_default()

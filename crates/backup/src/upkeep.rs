@@ -9,13 +9,11 @@ use std::time::Duration;
 use anyhow::{Result, bail, ensure};
 use edgeward_client::api::MarkRecorderRequest;
 
+use crate::clock::SKEW_MS;
 use crate::format::{stamp_in, time_in_name};
 use crate::reach::Reach;
 use crate::take::{delete_all, describe_cut, take_verified};
 use crate::{Admin, Backup, Manifest, Place, Trail};
-
-/// How far two nodes' agreed times may differ.
-const SKEW_MS: u64 = 1000;
 
 /// What one round of upkeep has done.
 #[derive(Default)]
@@ -106,7 +104,7 @@ impl Upkeep<'_> {
         let since_ms = followed.needs.values().map(|it| it.1).max().unwrap_or(0);
         for it in &mut manifests {
             it.started_ms = since_ms.clamp(it.started_ms, it.started_ms + SKEW_MS);
-            it.name += &self.suffix();
+            it.name += &self.trail.suffix_of_own_backups();
         }
         let taken = take_verified(self.admin, manifests, self.root, false).await?;
         if let Some(first) = taken.iter().find(|it| !it.manifest.is_complete()) {
@@ -133,7 +131,10 @@ impl Upkeep<'_> {
 
     async fn prune(&self, trails: &[&Trail], keep: Duration) -> Result<Vec<Place>> {
         let keyspace = self.trail.keyspace();
-        let kept_ms = self.admin.now(keyspace).await?.ms.saturating_sub(keep.as_millis() as u64);
+        let now = self.admin.now(keyspace).await?;
+        // This machine's clock may date a file, but ends none.
+        let kept_ms =
+            if now.is_agreed { now.ms.saturating_sub(keep.as_millis() as u64) } else { 0 };
         let cut = Trail::bases(trails, |it| it.finished_ms <= kept_ms).await?.unwrap_or_default();
         let Some(base) = cut.iter().find(|it| it.manifest.keyspace == keyspace) else {
             return Ok(Vec::new());
@@ -142,15 +143,11 @@ impl Upkeep<'_> {
         let (mut own, first) =
             (self.root.children().await?, time_in_name(base.manifest.started_ms - SKEW_MS));
         own.retain(|it| {
-            stamp_in(it.file_name(), keyspace, &self.suffix()).is_some_and(|it| *it < *first)
+            stamp_in(it.file_name(), keyspace, &self.trail.suffix_of_own_backups())
+                .is_some_and(|it| *it < *first)
         });
         delete_all(&own).await?;
         deleted.extend(own);
         Ok(deleted)
-    }
-
-    /// Ends the name of each backup that a recorder of this cluster takes.
-    fn suffix(&self) -> String {
-        format!("-{}-recorded", self.trail.cluster_id())
     }
 }

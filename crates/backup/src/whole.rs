@@ -4,14 +4,18 @@
 //! must accept the loss. Until then clients see nothing of it, and the old editions keep their data afterwards.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
 use edgeward_client::api::Keyspace;
 use edgeward_client::api::keyspace::State;
 use edgeward_client::api::restore_partition_request::Replaces;
+use edgeward_store::limits::MAX_ID_LEAD_MS;
 use futures_util::TryStreamExt;
 use futures_util::future::ready;
+use tokio::time::sleep;
 
+use crate::clock::{SKEW_MS, timestamp};
 use crate::contents::Contents;
 use crate::cut::Name;
 use crate::editions::{Editions, Publication, Stage, is_unused};
@@ -21,6 +25,9 @@ use crate::supply::{Cut, Supply};
 use crate::target::refuse_losses;
 use crate::transfers::{Delivery, Ends, Records};
 use crate::{Admin, Restored, Target, room};
+
+/// No partition with an agreed time takes an ID that is further ahead.
+const LONGEST_WAIT_MS: u64 = MAX_ID_LEAD_MS + SKEW_MS;
 
 /// A restore that takes whole keyspaces' places.
 pub(crate) struct Whole<'a, S> {
@@ -48,7 +55,10 @@ impl<'a, S: Supply> Whole<'a, S> {
         let mut choices = Vec::from_iter([all].into_iter().chain(alone).map(whole));
         for at in 0..choices.len() {
             let begun = Editions::find(admin, choices[at].mark(), &choices[at].keyspaces()).await?;
-            if begun.is_some() {
+            // What has been dropped may be loaded again, where no client has written since.
+            if let Some(it) = &begun
+                && (it.number > 0 || !choices[at].is_unused().await?)
+            {
                 return Ok(Some(Self { begun, ..choices.swap_remove(at) }));
             }
         }
@@ -81,6 +91,11 @@ impl<'a, S: Supply> Whole<'a, S> {
             return Ok(self.report(editions, Tally { done_before, ..Tally::default() }));
         }
         let delivery = self.deliver(&all).await?;
+        if all.iter().any(|it| it.about.ids_until_ms > 0)
+            && let Some(it) = admin.client.keyspaces().await?.first()
+        {
+            admin.now(&it.name).await?;
+        }
         let state = match &earlier {
             Some(editions) => state_at(editions.stage),
             None => "nothing was changed",
@@ -105,10 +120,11 @@ impl<'a, S: Supply> Whole<'a, S> {
             Some(editions) => editions,
             None => Editions::begin(admin, self.mark(), &self.keyspaces()).await?,
         };
+        editions.despite_others = Some(target.accept_loss.is_some() || self.is_new_copy().await?);
         match self.load_and_publish(&mut editions, &all, &delivery).await {
             Ok(tally) => Ok(self.report(&editions, tally)),
             Err(error) if editions.stage == Stage::Sealing => {
-                Err(error.context("the keyspaces refuse their clients until this is run again"))
+                Err(error.context("the keyspaces refuse their clients until this is run again, or the nodes can finish it"))
             }
             Err(error) => Err(error),
         }
@@ -121,7 +137,8 @@ impl<'a, S: Supply> Whole<'a, S> {
             let is_own = |it: &Keyspace| {
                 it.state() == State::Published
                     && it.source == keyspace.source
-                    && published.is_none_or(|own| own.name(&it.name) == it.edition)
+                    && published
+                        .is_none_or(|own| own.number == 0 || own.name(&it.name) == it.edition)
             };
             if self.admin.newest_keyspace(&keyspace.name).await?.as_ref().is_some_and(is_own) {
                 serving.push(keyspace.clone());
@@ -131,7 +148,8 @@ impl<'a, S: Supply> Whole<'a, S> {
         let was_published = published.is_some()
             || !serving.is_empty()
                 && Editions::find(self.admin, self.mark(), &serving).await?.is_some();
-        match all.iter().find(|it| !serving.contains(it)) {
+        let is_dropped = published.is_some_and(|it| it.number == 0);
+        match all.iter().find(|it| !serving.contains(it)).or(all.first().filter(|_| is_dropped)) {
             Some(Keyspace { name, .. }) if was_published => bail!(
                 "an earlier run has done this, but {name} has been dropped or taken over by another restore \
                  since, so nothing was changed. To load the backup afresh, give a new --label"
@@ -156,6 +174,7 @@ impl<'a, S: Supply> Whole<'a, S> {
             for contents in all {
                 tally.add(self.load(editions, contents, delivery).await?);
             }
+            self.outlast_ids(editions, all).await?;
             match editions.publish(self.admin, !self.target.delete_others, &check).await? {
                 Publication::Done => return Ok(tally),
                 Publication::Outgrown => {}
@@ -165,6 +184,18 @@ impl<'a, S: Supply> Whole<'a, S> {
                 ),
             }
         }
+    }
+
+    /// An edition refuses the IDs from before it is published. Each image refuses its own later ones, which clocks that are
+    /// ahead have given. So it is published only once no partition that has no image can have had one.
+    async fn outlast_ids(&self, editions: &Editions, all: &[Contents<'_, S>]) -> Result<()> {
+        for Contents { about, .. } in all.iter().filter(|it| it.about.ids_until_ms > 0) {
+            let now_ms = self.admin.now_ms(&editions.name(self.target.keyspace_for(about))).await?;
+            if let wait_ms @ 1..=LONGEST_WAIT_MS = about.ids_until_ms.saturating_sub(now_ms) {
+                sleep(Duration::from_millis(wait_ms + SKEW_MS)).await;
+            }
+        }
+        Ok(())
     }
 
     async fn load(
@@ -212,6 +243,7 @@ impl<'a, S: Supply> Whole<'a, S> {
     }
 
     fn risks(&self, all: &[Contents<'_, S>], delivery: &Delivery) -> Vec<String> {
+        let now_ms = self.admin.clock.now().ms;
         let absent = self.absent.iter().map(|why| format!("part of the cut cannot be had: {why}"));
         let unsettled = BTreeSet::from_iter(all.iter().flat_map(|it| &it.about.unsettled));
         let unsettled = unsettled
@@ -222,14 +254,17 @@ impl<'a, S: Supply> Whole<'a, S> {
             let name = &it.about.name;
             format!("{name} is too old to be a cut, so an item that moved while it was taken may be in it twice, or not at all")
         });
+        let ahead = all.iter().filter(|it| it.about.ids_until_ms > now_ms + LONGEST_WAIT_MS).map(|it| {
+            let (name, time) = (&it.about.name, timestamp(it.about.ids_until_ms));
+            format!("{name} has the effects of requests whose IDs are from up to {time}, which could apply again")
+        });
         let own = all.iter().flat_map(Contents::risks);
-        absent.chain(uncut).chain(unsettled).chain(lone).chain(own).collect()
+        absent.chain(uncut).chain(unsettled).chain(lone).chain(ahead).chain(own).collect()
     }
 
     /// The other keyspaces that may have traded with these. None has with a copy that is new.
     async fn outsiders(&self) -> Result<Vec<String>> {
-        let is_copy = self.supplies.iter().any(|it| self.target.is_copy_of(&it.about()));
-        if is_copy && (!self.target.delete_others || self.is_unused().await?) {
+        if self.is_new_copy().await? {
             return Ok(Vec::new());
         }
         let (inside, mut used) = (self.keyspaces(), self.admin.used_keyspaces().await?);
@@ -239,6 +274,11 @@ impl<'a, S: Supply> Whole<'a, S> {
             format!("the keyspace {name} does not go back, and may have traded since the backup")
         };
         Ok(used.into_iter().map(risk).collect())
+    }
+
+    async fn is_new_copy(&self) -> Result<bool> {
+        let is_copy = self.supplies.iter().any(|it| self.target.is_copy_of(&it.about()));
+        Ok(is_copy && (!self.target.delete_others || self.is_unused().await?))
     }
 
     async fn is_unused(&self) -> Result<bool> {

@@ -49,6 +49,11 @@ impl Level {
         self >= Self::FIFTH
     }
 
+    /// Whether the catalog says which whole restores are loaded, so that nodes can finish them, and which were published.
+    pub fn finishes_restores(self) -> bool {
+        self >= Self::FIFTH
+    }
+
     /// Whether the catalog says which recorders lack a backup.
     pub fn marks_recorders(self) -> bool {
         self >= Self::FIFTH

@@ -4991,9 +4991,9 @@ type AdvanceEditionsRequest struct {
 	Step   AdvanceEditionsRequest_Step `protobuf:"varint,2,opt,name=step,proto3,enum=edgeward.v1.AdvanceEditionsRequest_Step" json:"step,omitempty"`
 	// To publish: the highest version that any listing or seal has given. It must be below `first_version`.
 	HighestVersion uint64 `protobuf:"varint,3,opt,name=highest_version,json=highestVersion,proto3" json:"highest_version,omitempty"`
-	// To seal: whether it may be published although other keyspaces have had partitions. From level 5 on, the nodes
-	// go by this when they finish a restore that has stopped.
-	DespiteOthers bool `protobuf:"varint,4,opt,name=despite_others,json=despiteOthers,proto3" json:"despite_others,omitempty"`
+	// To mark or seal, once all is loaded: whether it may be published although other keyspaces have had partitions.
+	// If this is present, the nodes finish the restore by themselves after ten seconds, from level 5 on.
+	DespiteOthers *bool `protobuf:"varint,4,opt,name=despite_others,json=despiteOthers,proto3,oneof" json:"despite_others,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5050,8 +5050,8 @@ func (x *AdvanceEditionsRequest) GetHighestVersion() uint64 {
 }
 
 func (x *AdvanceEditionsRequest) GetDespiteOthers() bool {
-	if x != nil {
-		return x.DespiteOthers
+	if x != nil && x.DespiteOthers != nil {
+		return *x.DespiteOthers
 	}
 	return false
 }
@@ -8053,18 +8053,19 @@ const file_edgeward_v1_cluster_proto_rawDesc = "" +
 	"\rSTAGE_LOADING\x10\x00\x12\x11\n" +
 	"\rSTAGE_SEALING\x10\x01\x12\x13\n" +
 	"\x0fSTAGE_PUBLISHED\x10\x02\x12\x13\n" +
-	"\x0fSTAGE_ABANDONED\x10\x03\"\x9e\x02\n" +
+	"\x0fSTAGE_ABANDONED\x10\x03\"\xb6\x02\n" +
 	"\x16AdvanceEditionsRequest\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12<\n" +
 	"\x04step\x18\x02 \x01(\x0e2(.edgeward.v1.AdvanceEditionsRequest.StepR\x04step\x12'\n" +
-	"\x0fhighest_version\x18\x03 \x01(\x04R\x0ehighestVersion\x12%\n" +
-	"\x0edespite_others\x18\x04 \x01(\bR\rdespiteOthers\"^\n" +
+	"\x0fhighest_version\x18\x03 \x01(\x04R\x0ehighestVersion\x12*\n" +
+	"\x0edespite_others\x18\x04 \x01(\bH\x00R\rdespiteOthers\x88\x01\x01\"^\n" +
 	"\x04Step\x12\x14\n" +
 	"\x10STEP_UNSPECIFIED\x10\x00\x12\r\n" +
 	"\tSTEP_MARK\x10\x01\x12\r\n" +
 	"\tSTEP_SEAL\x10\x02\x12\x10\n" +
 	"\fSTEP_PUBLISH\x10\x03\x12\x10\n" +
-	"\fSTEP_ABANDON\x10\x04\"i\n" +
+	"\fSTEP_ABANDON\x10\x04B\x11\n" +
+	"\x0f_despite_others\"i\n" +
 	"\x15SealPartitionsRequest\x12\x1a\n" +
 	"\bkeyspace\x18\x01 \x01(\tR\bkeyspace\x12\x1e\n" +
 	"\n" +
@@ -8573,6 +8574,7 @@ func file_edgeward_v1_cluster_proto_init() {
 	file_edgeward_v1_cluster_proto_msgTypes[46].OneofWrappers = []any{}
 	file_edgeward_v1_cluster_proto_msgTypes[54].OneofWrappers = []any{}
 	file_edgeward_v1_cluster_proto_msgTypes[55].OneofWrappers = []any{}
+	file_edgeward_v1_cluster_proto_msgTypes[59].OneofWrappers = []any{}
 	file_edgeward_v1_cluster_proto_msgTypes[68].OneofWrappers = []any{}
 	file_edgeward_v1_cluster_proto_msgTypes[86].OneofWrappers = []any{}
 	file_edgeward_v1_cluster_proto_msgTypes[93].OneofWrappers = []any{}

@@ -83,7 +83,8 @@ use tower::{Layer, Service, ServiceExt};
 
 use self::backlog::{Backlog, Backlogs};
 pub(crate) use self::cluster::{
-    OwnHost, announce_arrival, announce_host, announce_returns, drop_replication, renew_when_due,
+    OwnHost, announce_arrival, announce_host, announce_returns, drop_replication, finish_restores,
+    renew_when_due,
 };
 pub use self::cluster::{proposed_host, settled_host};
 use self::connection::{Connection, NodeProof, SharedTurns};

@@ -13,6 +13,13 @@ use crate::transaction::Plan;
 use crate::{Clock, Damage, Party, RequestId, Restore, Version};
 
 impl Restore {
+    /// The `unsettled` of a partition that has decided these attempts, whose holders may have yet to hear of that.
+    pub fn unsettled_of(decisions: Vec<(RequestId, Vec<Party>)>) -> Bytes {
+        let mut holds = Holds::default();
+        decisions.into_iter().for_each(|(attempt, holders)| holds.decide(attempt, holders));
+        holds.encode().into()
+    }
+
     /// The other partitions of its trades under way. `None` if those are malformed.
     pub fn parties(&self) -> Option<Vec<Party>> {
         let (holds, mut all) = (self.holds()?, Vec::new());

@@ -6,7 +6,7 @@ use std::time::{Duration, UNIX_EPOCH};
 use anyhow::{Result, bail};
 use bytes::Bytes;
 use edgeward_backup::{
-    Admin, Backup, Cause, Copies, Fragment, Holdings, Place, Recovery, Replacement, Rolled, Saved,
+    Backup, Cause, Copies, Fragment, Holdings, Place, Recovery, Replacement, Risks, Rolled, Saved,
     Survey,
 };
 use edgeward_client::api::{is_registry, registry_of};
@@ -18,6 +18,8 @@ use super::backup::{open, show};
 use super::output::{Output, printable, relative_time};
 use super::pacing::Pacing;
 use crate::connection::Options;
+
+const MOST_NAMED: usize = 10;
 
 #[derive(clap::Args)]
 pub(crate) struct Args {
@@ -90,9 +92,11 @@ impl Run for Args {
         let mut survey = edgeward_backup::survey(&admin, edition, zone, &holdings).await?;
         let is_confirmed =
             matches!(&self.action, Action::Restore { confirm: Some(it), .. } if it == zone);
-        if let Some(salvage) = roll(&admin, &holdings, &survey, is_confirmed).await? {
-            let all = with_rolled.get_or_init(|| [&backups[..], &[salvage]].concat());
-            holdings = Holdings::read(&admin, edition, all).await?;
+        let rolled = edgeward_backup::roll(&admin, &holdings, &survey, is_confirmed).await?;
+        tell_of_trails(&rolled);
+        if !rolled.salvages.is_empty() {
+            let all = with_rolled.get_or_init(|| [&backups[..], &rolled.salvages].concat());
+            holdings = holdings.with(all).await?;
             survey = edgeward_backup::survey_again(&admin, &survey, &holdings).await?;
         }
         let holdings = &holdings;
@@ -109,7 +113,7 @@ impl Run for Args {
             }
             Action::Restore { .. } if !is_confirmed => {
                 list(&survey, holdings, output)?;
-                warn_of_risks(&edgeward_backup::foresee(&admin, holdings, &survey).await?);
+                warn_of_risks(&edgeward_backup::foresee(&admin, holdings, &survey).await?, &rolled);
                 bail!(
                     "this gives up, for good, every write to the lost partitions that the backups \
                      lack. Items that those writes finished trading with other partitions are then lost or \
@@ -123,7 +127,7 @@ impl Run for Args {
                 let mut before = Before::of(&survey, holdings);
                 let (replaced, risks, unpinned) =
                     edgeward_backup::replace(&admin, &recovery, survey).await?;
-                warn_of_risks(&risks);
+                warn_of_risks(&risks, &rolled);
                 // The zone's own registries could not be read until its fence was settled.
                 if before.cause == Cause::Returned && !is_whole {
                     let now = edgeward_backup::survey(&admin, edition, zone, holdings).await?;
@@ -131,7 +135,7 @@ impl Run for Args {
                         (is_whole, before.unread) = (now.unread.is_empty(), names(&now.unread));
                     }
                 }
-                is_whole &= unpinned.is_empty();
+                is_whole &= unpinned.is_empty() && risks.unasked.is_empty();
                 report(subject, &replaced, before, output)?;
                 let fragments = replaced.iter().flat_map(|it| holdings.fragments(&it.partition));
                 fragments.for_each(|(backup, it)| warn_of_fragment(backup, it));
@@ -141,26 +145,12 @@ impl Run for Args {
     }
 }
 
-/// What the trails beside the backups have beyond them.
-async fn roll(
-    admin: &Admin,
-    holdings: &Holdings<'_>,
-    survey: &Survey,
-    is_kept: bool,
-) -> Result<Option<Backup>> {
-    let Rolled { salvage, trails, broken } =
-        edgeward_backup::roll(admin, holdings, survey, is_kept).await?;
+fn tell_of_trails(Rolled { trails, risks, .. }: &Rolled) {
     for (place, end_ms) in trails {
         let last = end_ms.map_or("never".into(), relative_time);
         eprintln!("note: {place} is used too. It was last written {last}.");
     }
-    let keyspace = survey.keyspace().split('@').next().unwrap_or_default();
-    for name in names(&broken) {
-        eprintln!(
-            "warning: the trail lacks some changes of {keyspace}/{name}, so its later ones are not used."
-        );
-    }
-    Ok(salvage)
+    risks.iter().for_each(|risk| eprintln!("warning: {risk}."));
 }
 
 /// What a report needs of the survey that came before the recovery.
@@ -318,8 +308,19 @@ fn loss(replacement @ Replacement { partition, saved }: &Replacement) -> String 
     }
 }
 
-fn warn_of_risks(risks: &[String]) {
-    risks.iter().for_each(|risk| eprintln!("warning: {risk}."));
+/// Leaves out what the trails have shown already.
+fn warn_of_risks(Risks { named, unasked, forgetful }: &Risks, rolled: &Rolled) {
+    named.difference(&rolled.risks).for_each(|risk| eprintln!("warning: {risk}."));
+    for (names, why) in
+        [(unasked, "could not be asked"), (forgetful, "remember too few partners to say")]
+    {
+        if !names.is_empty() {
+            let (count, some) = (names.len(), names[..names.len().min(MOST_NAMED)].join(", "));
+            eprintln!(
+                "warning: {count} partitions {why} whether they have traded with the lost ones, such as {some}."
+            );
+        }
+    }
 }
 
 fn warn_of_directory(survey: &Survey) {

@@ -28,14 +28,18 @@ impl Drop for Recorder {
 
 impl TestCluster {
     /// Returns once it follows `local`, and has a backup to go on from.
-    fn follow(&self) -> (Recorder, String) {
+    pub(super) fn follow(&self) -> (Recorder, String) {
         self.follow_all(&["local"])
     }
 
     pub(super) fn follow_all(&self, keyspaces: &[&str]) -> (Recorder, String) {
+        self.follow_with(keyspaces, "")
+    }
+
+    pub(super) fn follow_with(&self, keyspaces: &[&str], flags: &str) -> (Recorder, String) {
         let names = keyspaces.join(" ");
-        let mut command =
-            self.operator(&format!("backup follow {names} --to backups --metrics 127.0.0.1:0"));
+        let mut command = self
+            .operator(&format!("backup follow {names} --to backups --metrics 127.0.0.1:0 {flags}"));
         let mut recorder = Recorder(command.stderr(Stdio::piped()).spawn().unwrap(), String::new());
         let mut log =
             BufReader::new(recorder.0.stderr.take().unwrap()).lines().map_while(Result::ok);
@@ -71,7 +75,7 @@ impl TestCluster {
     }
 
     /// Returns its warnings.
-    fn restore_z2(&self, backup: &str) -> String {
+    pub(super) fn restore_z2(&self, backup: &str) -> String {
         let output = self
             .operator(&format!("lost restore z2 --from {backup} --confirm z2"))
             .output()

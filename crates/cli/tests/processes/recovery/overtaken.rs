@@ -3,14 +3,18 @@
 use std::cell::Cell;
 use std::collections::BTreeSet;
 use std::rc::Rc;
+use std::time::Duration;
 
-use edgeward_backup::{Admin, Editions, Names, Pace, Place};
-use edgeward_client::Client;
-use edgeward_client::api::{DropKeyspaceRequest, Keyspace};
+use edgeward_backup::{Admin, Editions, Names, Pace, Place, Publication};
+use edgeward_client::api::advance_editions_request::Step;
+use edgeward_client::api::{AdvanceEditionsRequest, DropKeyspaceRequest, Keyspace};
+use edgeward_client::{Client, Reason, RequestId};
 
 use super::editions::{load, part};
+use super::issued::{HOUR, issue};
+use super::salvages::place;
 use super::{printed, text};
-use crate::support::TestCluster;
+use crate::support::{TestCluster, until};
 
 const PLAYERS: usize = 4;
 
@@ -100,4 +104,71 @@ async fn an_erasure_says_that_it_cannot_tell_whose_a_backup_is() {
     std::fs::write(format!("{}/manifest.json", cluster.back_up("game", "")), "{").unwrap();
     let erased = printed(&cluster.operator("erase game/p0 --backups backups").output().unwrap(), 3);
     assert!(erased["foreign"][0].as_str().unwrap().contains("manifest.json"), "{erased}");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_write_from_a_clock_that_is_ahead_applies_once_although_its_partition_is_in_no_backup() {
+    let (cluster, client) = game().await;
+    let (guest, ahead_ms) =
+        (client.partition("local", "guest"), edgeward_backup::unix_ms() + 12_000);
+    let id = RequestId::parse_text(format!("{ahead_ms}-grant").as_bytes()).unwrap();
+    guest.put("gold", "10").request_id(id).await.unwrap();
+    guest.delete_partition().await.unwrap();
+    cluster.run(&format!(
+        "restore {} --overwrite --delete-others --accept-loss",
+        cluster.back_up("local", "")
+    ));
+    let repeat = guest.put("gold", "10").request_id(id).await;
+    assert_eq!(repeat.unwrap_err().reason(), Reason::RequestIdExpired);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_repeat_of_a_restore_is_refused_also_once_its_edition_is_dropped() {
+    let (cluster, _client) = game().await;
+    let restore = format!("restore {} --overwrite --delete-others", cluster.back_up("game", ""));
+    let first = cluster.run(&restore)["published"][0].as_str().unwrap().to_owned();
+    cluster.run(&format!("{restore} --label second"));
+    assert!(
+        cluster
+            .operator(&format!("keyspace drop {first} --confirm {first}"))
+            .status()
+            .unwrap()
+            .success()
+    );
+    cluster.refused(&restore, "an earlier run has done this");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_nodes_finish_a_restore_that_has_stopped_while_it_sealed() {
+    let (cluster, client) = game().await;
+    let (admin, game) =
+        (interrupted_by(&cluster, &client, Vec::new()), issue(&client, "game", HOUR).await);
+    let keyspaces = [Keyspace { name: "game".into(), ..Keyspace::default() }];
+    let mut editions = Editions::begin(&admin, 7, &keyspaces).await.unwrap();
+    load(&client, part(&editions.name("game"), "p0", "restored")).await;
+    let (number, step) = (editions.number, Step::Seal.into());
+    let seal =
+        AdvanceEditionsRequest { number, step, despite_others: Some(false), highest_version: 0 };
+    client.cluster(None).await.unwrap().advance_editions(seal).await.unwrap();
+    until("it is published", || cluster.run("keyspace list").to_string().contains("replaced\""));
+    assert_eq!(text(&client.partition("game", "p0"), "gold").await.as_deref(), Some("restored"));
+    for name in ["p1".into(), "new".into(), game.name().clone()] {
+        let stale = client.partition("game@0", name);
+        assert!(stale.put("gold", "2").timeout(Duration::from_secs(1)).await.is_err(), "{stale:?}");
+    }
+    assert_eq!(editions.publish(&admin, false, async |_| Ok(())).await.unwrap(), Publication::Done);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_player_of_a_lost_zone_is_erased_although_a_replaced_edition_has_written_her_off() {
+    let cluster = TestCluster::running(3, &[]);
+    let (ada, old) = (place(&cluster, "ada", "z2").await, cluster.back_up("local", ""));
+    cluster.run(&format!("restore {old} --overwrite --delete-others"));
+    let new = cluster.back_up("local", "");
+    cluster.zone("z2").into_iter().for_each(|node| cluster.kill(node).unwrap());
+    for (keyspace, backup) in [("local", new), ("local@0", old)] {
+        cluster.run(&format!("lost restore z2 --keyspace {keyspace} --from {backup} --confirm z2"));
+    }
+    cluster.run("erase local/ada --backups backups");
+    assert_eq!(text(&ada, "gold").await, None);
 }

@@ -16,7 +16,7 @@ use super::premises::until_whole;
 use super::{names, sorted, text};
 use crate::support::{TestCluster, until};
 
-async fn place(cluster: &TestCluster, name: &'static str, zone: &str) -> Partition {
+pub(super) async fn place(cluster: &TestCluster, name: &'static str, zone: &str) -> Partition {
     let (partition, site) = (cluster.client().await.partition("local", name), format!("{zone}-s0"));
     partition.create(&site).await.unwrap();
     partition.pin(&site).await.unwrap();
@@ -26,7 +26,7 @@ async fn place(cluster: &TestCluster, name: &'static str, zone: &str) -> Partiti
 }
 
 /// Gives all but the zone's first node new disks.
-fn lose_disks(cluster: &TestCluster, zone: &str) {
+pub(super) fn lose_disks(cluster: &TestCluster, zone: &str) {
     let lost = &cluster.zone(zone)[1..];
     lost.iter().for_each(|node| cluster.kill(*node).unwrap());
     cluster.set_rules(&Rules::harmless()).unwrap();
@@ -37,7 +37,7 @@ fn lose_disks(cluster: &TestCluster, zone: &str) {
     until("the new disks", || lost.iter().all(|node| cluster.is_ready(*node)));
 }
 
-fn until_lost(cluster: &TestCluster, zone: &str, partitions: &[&Partition]) {
+pub(super) fn until_lost(cluster: &TestCluster, zone: &str, partitions: &[&Partition]) {
     until("the leaders resign", || {
         names(&cluster.run(&format!("lost list {zone}"))["lost"])
             == sorted(partitions.iter().copied())

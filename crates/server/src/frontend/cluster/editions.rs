@@ -20,8 +20,8 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use tokio::time::Instant;
 
 use super::catalog::{change_catalog, newest_catalog};
-use super::keyspaces;
 use super::restores::VERSION_LIMIT;
+use super::{keyspaces, outcomes};
 use crate::NodeHandle;
 use crate::frontend::caller::Caller;
 use crate::frontend::{answers, requests};
@@ -64,7 +64,11 @@ pub(super) async fn begin(
     if !request.only_find {
         lift_markers(&caller.handle, &catalog, timeout).await?;
     }
-    Ok(found(&catalog).unwrap_or_default())
+    let mut absent = api::Editions::default();
+    if outcomes::was_published(&catalog, request.mark, &names) {
+        absent.set_stage(api::editions::Stage::Published);
+    }
+    Ok(found(&catalog).unwrap_or(absent))
 }
 
 fn add_editions(
@@ -116,16 +120,18 @@ pub(super) async fn advance(
             Step::Abandon => catalog.abandon(number),
             Step::Unspecified => return Err(Error::new(Reason::Malformed, "name a step")),
         }
-        .map_err(refusal)
+        .map_err(refusal)?;
+        match (step, request.despite_others) {
+            (Step::Mark | Step::Seal, Some(it)) => outcomes::note_loaded(catalog, number, it),
+            (Step::Publish, _) => outcomes::note_published(catalog, number),
+            _ => {}
+        }
+        Ok(())
     };
     let catalog = change_catalog(caller, timeout, change).await?;
     match catalog.stage(number) {
         Stage::Abandoned => lift_markers(handle, &catalog, timeout).await?,
-        Stage::Loading | Stage::Sealing => {
-            let old = predecessors(&catalog, number);
-            let puts = old.iter().map(|it| (it.clone(), marker::put(it, number)));
-            write_directory(handle, &catalog, puts.collect(), timeout).await?;
-        }
+        Stage::Loading | Stage::Sealing => put_markers(handle, &catalog, number, timeout).await?,
         Stage::Published => {}
     }
     Ok(describe(&catalog, number))
@@ -162,7 +168,7 @@ pub(super) async fn seal(
 }
 
 /// Returns the highest version that clients can have seen there.
-async fn seal_one(
+pub(super) async fn seal_one(
     handle: &NodeHandle,
     address: Address,
     is_probe: bool,
@@ -190,6 +196,18 @@ async fn seal_one(
         Err(Failure::Finished) => Ok(0),
         Err(failure) => Err(failure),
     }
+}
+
+/// Closes the directory to new names of the editions that a restore replaces.
+pub(super) async fn put_markers(
+    handle: &NodeHandle,
+    catalog: &Catalog,
+    number: u64,
+    timeout: Duration,
+) -> Result<(), Error> {
+    let old = predecessors(catalog, number);
+    let puts = old.iter().map(|it| (it.clone(), marker::put(it, number)));
+    write_directory(handle, catalog, puts.collect(), timeout).await
 }
 
 /// Opens the directory again wherever a restore that was abandoned may have closed it.
@@ -252,7 +270,7 @@ pub(super) fn check_admin(
 }
 
 /// The editions that are published under the names of a restore's.
-fn predecessors(catalog: &Catalog, number: u64) -> Vec<String> {
+pub(super) fn predecessors(catalog: &Catalog, number: u64) -> Vec<String> {
     let editions = catalog.editions_numbered(number).into_iter();
     let old = editions.map(|it| catalog.resolve(public_name(&it)));
     old.filter(|it| catalog.is_published(it)).collect()
