@@ -73,6 +73,7 @@ Older entries use older words. [The usual names](usual-names.md) lists what each
 - [Request results](request-results.md): remembering millions of writes, so that none applies twice.
 - [A budget for results](result-budget.md): bounding what transactions read, which every replica must remember.
 - [Jumps of most clocks are refused](refused-jumps.md): what running nodes can tell, and how a frozen machine catches up all the same.
+- [An outage that no node has counted](uncounted-outages.md)
 - [The agreed time](agreed-time.md): why one zone's wrong clocks change nothing, and what a partition must remember forgetting.
 - [Changes and expiry](changes-and-expiry.md): watches and lifetimes that cost nothing until they are used.
 - [Rewinds](rewinds.md): late parts of trades are added to a moment in place of lowering it, and silence proves nothing.

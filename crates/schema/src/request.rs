@@ -537,7 +537,7 @@ impl Failure {
     /// For a step that cannot be undone, and so must not rest on one zone's clocks.
     pub fn no_agreed_time() -> Self {
         Self::Unavailable(
-            "this needs a time that most zones agree on, and there is none yet".into(),
+            "this needs an agreed time, and there is none yet: see `edgeward status`".into(),
         )
     }
 

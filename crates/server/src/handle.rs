@@ -102,6 +102,8 @@ pub(crate) struct Shared {
     agreed_offset_ms: AtomicI64,
     /// Likewise for a time that has surely come, while there is no agreed time.
     reached_offset_ms: AtomicI64,
+    /// And for the time that most zones vouch for.
+    vouched_offset_ms: AtomicI64,
     /// The catalog's version when the node had caught up with its peers, or else [`NO_VERSION`].
     caught_up_at: AtomicU64,
     pub(crate) metrics: Metrics,
@@ -147,6 +149,7 @@ impl NodeHandle {
             clock_offset_ms: AtomicI64::new(0),
             agreed_offset_ms: AtomicI64::new(NOT_AGREED),
             reached_offset_ms: AtomicI64::new(NOT_AGREED),
+            vouched_offset_ms: AtomicI64::new(NOT_AGREED),
             caught_up_at: AtomicU64::new(NO_VERSION),
             metrics: Metrics::default(),
             activity: Activity::default(),
@@ -344,7 +347,7 @@ impl NodeHandle {
         lateness
     }
 
-    /// The agreed time in milliseconds since 1970. Until there is one, this machine's or the time reached.
+    /// The agreed time in milliseconds since 1970. Until there is one, most zones', this machine's or the time reached.
     pub fn unix_ms(&self) -> u64 {
         self.shared.unix_ms()
     }
@@ -352,6 +355,11 @@ impl NodeHandle {
     /// Whether [`Self::unix_ms`] is the time that most zones agree on.
     pub(crate) fn has_agreed_time(&self) -> bool {
         self.shared.agreed_offset_ms.load(Relaxed) != NOT_AGREED
+    }
+
+    /// Whether most zones' clocks show [`Self::unix_ms`]. That is enough for whatever can be undone.
+    pub(crate) fn knows_time_of_day(&self) -> bool {
+        self.has_agreed_time() || self.shared.vouched_offset_ms.load(Relaxed) != NOT_AGREED
     }
 
     /// A time that had come by the node's disk or by a peer's, and what has passed since.
@@ -427,9 +435,17 @@ impl NodePort {
         }
     }
 
-    /// Tells the handle's holders of a time that has come, for lack of an agreed one.
-    pub(crate) fn publish_time_reached(&self, reached_ms: u64, now_us: u64) {
-        self.shared.reached_offset_ms.store(reached_ms as i64 - (now_us / 1000) as i64, Relaxed);
+    /// Tells the handle's holders of a time that has come, and of any that is vouched for, for lack of an agreed one.
+    pub(crate) fn publish_time_reached(
+        &self,
+        reached_ms: u64,
+        vouched_ms: Option<u64>,
+        now_us: u64,
+    ) {
+        let offset_ms = |unix_ms| unix_ms as i64 - (now_us / 1000) as i64;
+        self.shared.reached_offset_ms.store(offset_ms(reached_ms), Relaxed);
+        self.shared.vouched_offset_ms.store(vouched_ms.map_or(NOT_AGREED, offset_ms), Relaxed);
+        self.shared.agreed_offset_ms.store(NOT_AGREED, Relaxed);
     }
 
     /// Counts an event for the handle's holders.
@@ -502,7 +518,8 @@ impl Shared {
     fn unix_ms(&self) -> u64 {
         // An ID from a clock that is behind the time reached would be forgotten at once.
         let guess = || self.wall_ms().max(time_by(&self.reached_offset_ms).unwrap_or(0));
-        time_by(&self.agreed_offset_ms).unwrap_or_else(guess)
+        let known = time_by(&self.agreed_offset_ms).or_else(|| time_by(&self.vouched_offset_ms));
+        known.unwrap_or_else(guess)
     }
 
     pub(crate) fn wall_ms(&self) -> u64 {

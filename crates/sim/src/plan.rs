@@ -48,6 +48,8 @@ pub struct Plan {
     pub(crate) link_bytes_per_second: Option<u64>,
     /// Whether the load also issues names, and plays in those partitions.
     pub(crate) has_matches: bool,
+    /// Whether an operator accepts right clocks as soon as a node takes them for the end of an outage.
+    pub accepts_outages: bool,
     /// Whether the load also has trades, views, and equal calls at the same time.
     pub(crate) has_trades: bool,
     /// Whether the first partition has a keyspace of its own, which is dropped amid the faults.
@@ -149,6 +151,7 @@ impl Plan {
             waves: None,
             link_bytes_per_second: None,
             has_matches: false,
+            accepts_outages: true,
             has_trades: false,
             drops_keyspace: false,
             raises_level: false,

@@ -39,14 +39,21 @@ impl Cluster {
         self.log_time();
     }
 
-    /// Nodes that all start during a jump may follow it, and an operator then accepts its end.
+    /// No node follows a jump ahead, whenever it starts. An operator accepts the end of a jump, or of an outage.
     pub(crate) fn check_time(&mut self, id: NodeId, now: Now) -> Result<(), Violation> {
         let (true_ms, has_jumped) = (self.unix_ms(), self.nemesis.has_jumped_most_clocks);
-        let Some(process) = self.process(id).filter(|_| has_jumped) else { return Ok(()) };
+        let accepts_outages = self.plan.accepts_outages;
+        let Some(process) = self.process(id) else { return Ok(()) };
         let is_right = |unix_ms: u64| unix_ms.abs_diff(true_ms) <= LONGEST_TIME_STEP_MS;
         let view = process.node.view();
+        if !(has_jumped
+            || accepts_outages && view.time().vouched_ms(view.now()).is_some_and(is_right))
+        {
+            return Ok(());
+        }
         let is_on_time = view.is_time_agreed() && is_right(view.agreed_ms());
-        if std::mem::replace(&mut process.was_on_time, is_on_time) && !is_on_time {
+        let is_ahead = view.is_time_agreed() && !is_on_time && view.agreed_ms() > true_ms;
+        if std::mem::replace(&mut process.was_on_time, is_on_time) && !is_on_time || is_ahead {
             return Err(Violation::WrongAnswer(format!("{id} followed a jump of the clocks")));
         }
         match view.time().refused_jump(now.instant) {

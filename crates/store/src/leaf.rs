@@ -23,11 +23,12 @@ const USUAL_RECORD_BYTES: usize = 256;
 /// Flags that share two bytes with the key's length.
 const EXPIRES: u16 = 1 << 15;
 const LARGE: u16 = 1 << 14;
+/// From level 5 it can be there without [`EXPIRES`], for a deadline that also lapses.
 const PROVISIONAL: u16 = 1 << 13;
 const _: () = assert!(MAX_KEY_BYTES < PROVISIONAL as usize);
 
 /// One key. Encoded as the key's length and flags (2 bytes), the value's length (4), the version
-/// (8), any deadline (8, or 16 if it is provisional), the key, and then the value or the name of
+/// (8), any deadline (8 for each of its numbers), the key, and then the value or the name of
 /// its page.
 #[derive(Clone, Copy)]
 pub(crate) struct Record<'a> {
@@ -65,9 +66,15 @@ impl<'a> Record<'a> {
         let flags = u16::from_le_bytes(cursor.array()?);
         let size = u32::from_le_bytes(cursor.array()?);
         let version = Version(cursor.u64()?);
-        let at_ms = if flags & EXPIRES == 0 { None } else { Some(cursor.u64()?) };
-        let ttl_ms = if flags & PROVISIONAL == 0 { None } else { Some(cursor.u64()?) };
-        let deadline = at_ms.map(|at_ms| Deadline::new(at_ms, ttl_ms));
+        let deadline = match flags & (EXPIRES | PROVISIONAL) {
+            0 => None,
+            EXPIRES => Some(Deadline::new(cursor.u64()?, None)),
+            kind => {
+                let (at_ms, ttl_ms) = (cursor.u64()?, cursor.u64()?);
+                let counted_ms = if kind == PROVISIONAL { Some(cursor.u64()?) } else { None };
+                Some(Deadline::from_numbers(at_ms, Some(ttl_ms), counted_ms))
+            }
+        };
         let key = cursor.take(usize::from(flags & (PROVISIONAL - 1)))?;
         let value = match flags & LARGE {
             0 => Value::Small(cursor.take(size as usize)?),
@@ -82,7 +89,7 @@ impl<'a> Record<'a> {
             Value::Small(bytes) => bytes.len(),
             Value::Large { .. } => size_of::<PageId>(),
         };
-        let deadline = self.deadline.map_or(0, |it| it.provisional_ttl_ms().map_or(8, |_| 16));
+        let deadline = self.deadline.map_or(0, |it| 8 * it.numbers().iter().flatten().count());
         14 + deadline + self.key.len() + value
     }
 
@@ -92,18 +99,18 @@ impl<'a> Record<'a> {
             out.split_off_mut(..bytes.len()).expect("room was made").copy_from_slice(bytes);
         };
         let large = if matches!(self.value, Value::Large { .. }) { LARGE } else { 0 };
-        let ttl_ms = self.deadline.and_then(Deadline::provisional_ttl_ms);
-        let expires = self.deadline.map_or(0, |_| EXPIRES) | ttl_ms.map_or(0, |_| PROVISIONAL);
+        let numbers = self.deadline.map(Deadline::numbers).unwrap_or_default();
+        let expires = match numbers {
+            [None, ..] => 0,
+            [_, None, _] => EXPIRES,
+            [_, _, None] => EXPIRES | PROVISIONAL,
+            _ => PROVISIONAL,
+        };
         let flags = self.key.len() as u16 | large | expires;
         put(&flags.to_le_bytes());
         put(&(self.value.size() as u32).to_le_bytes());
         put(&self.version.0.to_le_bytes());
-        if let Some(deadline) = self.deadline {
-            put(&deadline.at_ms().to_le_bytes());
-        }
-        if let Some(ttl_ms) = ttl_ms {
-            put(&ttl_ms.to_le_bytes());
-        }
+        numbers.into_iter().flatten().for_each(|it| put(&it.to_le_bytes()));
         put(self.key);
         match self.value {
             Value::Small(bytes) => put(bytes),
@@ -402,9 +409,8 @@ impl Leaf {
         self.pointers.len()
     }
 
-    /// The [`Deadline::due_ms`] of each key that has one.
-    pub(crate) fn due_times_ms(&self) -> impl Iterator<Item = u64> {
-        self.pointers.iter().filter_map(|pointer| pointer.record(&self.bytes).due_ms())
+    pub(crate) fn deadlines(&self) -> impl Iterator<Item = Deadline> {
+        self.pointers.iter().filter_map(|pointer| pointer.record(&self.bytes).deadline)
     }
 
     pub(crate) fn size(&self) -> usize {

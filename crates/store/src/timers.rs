@@ -28,6 +28,8 @@ pub struct Search<'a> {
     pub queue: &'a str,
     /// Those up to this time are due.
     pub now_ms: u64,
+    /// What most zones' clocks show, if that time lags by an outage. Timers that were set since then go by both.
+    pub vouched_ms: Option<u64>,
     /// Due ones up to this key are passed over.
     pub after: Option<&'a [u8]>,
     /// The most due ones to give.
@@ -86,6 +88,11 @@ fn after_queue(key: &[u8]) -> Option<&[u8]> {
 /// `None` if the key is no timer's.
 pub fn due_ms(key: &[u8]) -> Option<u64> {
     str::from_utf8(after_queue(key)?.get(..DIGITS)?).ok()?.parse().ok()
+}
+
+/// When a timer was set, by its caller's clock. `None` if its key was made by hand.
+pub(crate) fn set_ms(key: &[u8]) -> Option<u64> {
+    Some(RequestId(u128::from_str_radix(str::from_utf8(id_in(key)?).ok()?, 16).ok()?).issued_ms())
 }
 
 impl Search<'_> {

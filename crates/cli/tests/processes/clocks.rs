@@ -92,13 +92,46 @@ fn an_operator_accepts_the_correction_of_clocks_that_a_cluster_started_with() {
     ZONE.iter().for_each(|node| _ = cluster.terminate(*node).unwrap());
     cluster.set_rules(&wrong_by(HOUR_MS, &ZONE)).unwrap();
     cluster.start_and_wait();
-    until_agreed(&cluster, HOUR_MS);
+    jump_to(&cluster, HOUR_MS);
     cluster.set_rules(&Rules::harmless()).unwrap();
     until_refused(&cluster, true);
     assert!(run(&cluster, 3, "edgeward status --check").contains("have jumped back by 1h,"));
     assert!(run(&cluster, 0, "edgeward cluster accept-time").contains("n0, n1, n2"));
     until_agreed(&cluster, 0);
     until_refused(&cluster, false);
+}
+
+/// The caller's clock agrees with the nodes', as after a true outage of an hour.
+#[test]
+fn after_an_outage_new_keys_and_timers_end_unaided_and_old_ones_wait() {
+    let cluster = TestCluster::running(1, &[]);
+    let timer = |id: &str, payload| {
+        format!("edgeward txn local/ada 'enqueue smithy {payload}' {id} --timeout 60s")
+    };
+    run(&cluster, 0, "edgeward put local/ada pass paid --ttl 30m");
+    run(&cluster, 0, &timer("", "30m old"));
+    ZONE.iter().for_each(|node| _ = cluster.terminate(*node).unwrap());
+    cluster.set_rules(&wrong_by(HOUR_MS, &ZONE)).unwrap();
+    cluster.start_and_wait();
+    until_refused(&cluster, true);
+    let advice = run(&cluster, 3, "edgeward status --check");
+    assert!(
+        advice.contains("was off for 1h,") && advice.contains("cluster accept-time"),
+        "{advice}"
+    );
+
+    let id = |name| format!("--request-id {}-{name}", edgeward_backup::unix_ms() + HOUR_MS as u64);
+    run(&cluster, 0, &format!("edgeward put local/ada lease held --ttl 1s {}", id("lease")));
+    run(&cluster, 0, &timer(&id("timer"), "1s new"));
+    until("the expiry", || {
+        shell(&cluster, "edgeward get local/ada lease").status.code() == Some(3)
+    });
+    assert!(run(&cluster, 0, "edgeward timers local smithy --count 1").contains("new"));
+    assert!(run(&cluster, 0, "edgeward get local/ada pass").contains("paid"));
+
+    jump_to(&cluster, HOUR_MS);
+    assert!(run(&cluster, 0, "edgeward timers local smithy --count 1").contains("old"));
+    run(&cluster, 3, "edgeward get local/ada pass");
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]

@@ -2,7 +2,10 @@
 //!
 //! **The rule: wall clocks move it by a minute at most from what monotonic clocks have counted, unless an
 //! operator accepts more.** Those are this node's own, or its peers' if it has just started or was suspended.
-//! Only time for which every node was off is taken on trust, and so are the jumps of a node that is alone.
+//! The minute is for all steps together, apart from drift.
+//!
+//! No monotonic clock has counted a time for which every node was off, so the clocks that show its end are only
+//! *vouched* for. Whatever can be undone goes by them, and nothing ends by them alone. There is no agreed time meanwhile.
 //!
 //! The agreed time is the monotonic clock plus an offset. Every few seconds a node polls some wall
 //! clocks in every zone. As in NTP, each reply bounds that clock's offset from both sides, because
@@ -42,8 +45,8 @@ const TOLERANCE_MS: u64 = 1000;
 const BRIEF_RESTART_MS: u64 = 60_000;
 /// A longer step of the wall clocks, either way, is refused.
 pub const LONGEST_TIME_STEP_MS: u64 = 60_000;
-/// After a longer absence than that, a node waits so long for a silent peer that may have kept the time.
-const WAIT_FOR_TIMEKEEPERS: Duration = ms(10_000);
+/// Wall clocks may drift from monotonic ones by one part in so many, which is twice what NTP corrects.
+const DRIFT_ONE_IN: u64 = 1000;
 
 /// One node's estimate of the cluster's time.
 pub struct AgreedTime {
@@ -70,10 +73,18 @@ pub struct AgreedTime {
 
 enum Standing {
     /// The offset is that of this node's own wall clock, or is bounded only loosely.
-    Guessed { since: Instant },
+    /// If most zones' clocks are too far ahead of the time reached, it is theirs, and `is_vouched`.
+    Guessed { since: Instant, is_vouched: bool },
     /// Most zones have confirmed the offset, to this node or to a peer. The monotonic clock keeps
     /// it right from then on, even if they cannot be reached.
-    Agreed,
+    Agreed { anchor: Anchor },
+}
+
+/// The offset from which all steps are measured. It follows the agreed one as fast as clocks drift.
+#[derive(Clone, Copy)]
+struct Anchor {
+    offset_ms: i64,
+    at: Instant,
 }
 
 /// Only replies to one poll are compared, so that clocks which were wrong one after the other do
@@ -95,8 +106,8 @@ struct Poll {
 
 enum Verdict {
     Follow,
-    /// For a peer that may have an agreed time.
-    Wait,
+    /// They call for this offset, and only an outage could explain it.
+    Vouch(i64),
     /// They call for this offset.
     Refuse(i64),
 }
@@ -110,7 +121,7 @@ struct Bounds {
 
 impl AgreedTime {
     pub(crate) fn new(me: NodeId, now: Now) -> Self {
-        let standing = Standing::Guessed { since: now.instant };
+        let standing = Standing::Guessed { since: now.instant, is_vouched: false };
         let offset_ms = offset_ms(now.unix_ms, now.instant);
         Self {
             me,
@@ -127,8 +138,8 @@ impl AgreedTime {
         }
     }
 
-    /// Takes the last time that this node's disk has.
-    pub(crate) fn on_restart(&mut self, reached_ms: Option<u64>, now: Instant) {
+    /// Takes the last time that this node's disk has, or its host.
+    pub fn on_restart(&mut self, reached_ms: Option<u64>, now: Instant) {
         self.on_reached(reached_ms, now);
         self.steady = self.least_offset_ms.map(|it| (it, BRIEF_RESTART_MS));
     }
@@ -175,6 +186,19 @@ impl AgreedTime {
         Some((now.0 / 1000).saturating_add_signed(heard_offset_ms.min(self.least_offset_ms?)))
     }
 
+    /// While it has no agreed time: what most zones' clocks show, if that is over a minute past the time reached.
+    #[inline]
+    pub fn vouched_ms(&self, now: Instant) -> Option<u64> {
+        matches!(self.standing, Standing::Guessed { is_vouched: true, .. })
+            .then(|| self.now_ms(now))
+    }
+
+    /// The time that most zones show, agreed or vouched for. It is enough for whatever can be undone.
+    #[inline]
+    pub fn of_day_ms(&self, now: Instant) -> Option<u64> {
+        if self.is_agreed() { Some(self.now_ms(now)) } else { self.vouched_ms(now) }
+    }
+
     fn counted_offset_ms(&self) -> Option<i64> {
         if self.is_agreed() { Some(self.offset_ms) } else { self.least_offset_ms }
     }
@@ -185,12 +209,12 @@ impl AgreedTime {
     }
 
     pub(crate) fn is_agreed(&self) -> bool {
-        matches!(self.standing, Standing::Agreed)
+        matches!(self.standing, Standing::Agreed { .. })
     }
 
     /// Whether the node has only just started, and the other zones may be about to answer.
     pub(crate) fn is_worth_waiting_for(&self, now: Instant) -> bool {
-        matches!(self.standing, Standing::Guessed { since } if now - since < timeouts::START)
+        matches!(self.standing, Standing::Guessed { since, .. } if now - since < timeouts::START)
     }
 
     /// Returns the nodes that are to be asked for the time now. `choose` gives the nodes to poll in
@@ -280,7 +304,7 @@ impl AgreedTime {
         if let Some(agreed_ms) = reply.agreed_ms.filter(|_| !self.is_agreed()) {
             self.knows_past_jumps = true;
             reply.since_jump_ms.into_iter().for_each(|ago_ms| self.on_jump(ago_ms, asked_at));
-            self.move_into(Bounds::of_reading(agreed_ms, asked_at, now));
+            self.agree_on(Bounds::of_reading(agreed_ms, asked_at, now), now);
             // The peer may have yet to see a jump that this very poll shows.
             self.look_for_jump(now);
         }
@@ -305,46 +329,67 @@ impl AgreedTime {
             && own.is_precise()
             && own.is_near(accepted_ms)
         {
-            self.move_into(own);
+            self.agree_on(own, now);
         }
-        // So it is for a machine that was frozen, clocks and all.
-        if is_agreed && !walls.is_near(offset_ms) && !kept.is_near(offset_ms) {
-            self.move_into(kept);
+        if let Standing::Agreed { anchor } = &mut self.standing {
+            anchor.drift_towards(offset_ms, now);
+            // So it is for a machine that was frozen, clocks and all.
+            let missed_ms = kept.nearest(offset_ms) - offset_ms;
+            if !anchor.allows(walls, offset_ms) && missed_ms.unsigned_abs() > TOLERANCE_MS {
+                anchor.offset_ms += missed_ms;
+                self.move_into(kept);
+            }
         }
-        let verdict = self.judge(walls, now);
+        let verdict = self.judge(walls);
         match verdict {
             Verdict::Follow => {
-                self.move_into(walls);
+                self.agree_on(walls, now);
                 self.refused_offset_ms.take_if(|it| !walls.is_near(*it) || walls.is_precise());
             }
-            Verdict::Wait => {}
+            Verdict::Vouch(offset_ms) => self.vouch(walls, offset_ms),
             Verdict::Refuse(offset_ms) => self.refused_offset_ms = Some(offset_ms),
         }
-        self.poll.iter_mut().for_each(|it| it.is_refused = matches!(verdict, Verdict::Refuse(_)));
+        self.poll.iter_mut().for_each(|it| it.is_refused = !matches!(verdict, Verdict::Follow));
         self.look_for_jump(now);
     }
 
     /// Applies the rule to what most zones' wall clocks say.
-    fn judge(&self, walls: Bounds, now: Instant) -> Verdict {
+    fn judge(&self, walls: Bounds) -> Verdict {
         let (Some(poll), Some(counted_ms)) = (&self.poll, self.counted_offset_ms()) else {
             return Verdict::Follow;
         };
-        let (polled, wanted_ms) = (poll.zones.iter().flatten().count(), walls.nearest(counted_ms));
-        let is_accepted = |it: i64| it.abs_diff(wanted_ms) <= LONGEST_TIME_STEP_MS;
-        if walls.is_near(counted_ms)
-            || polled == 1
-            || self.accepted_offset_ms.is_some_and(is_accepted)
-        {
-            return Verdict::Follow;
+        let (is_alone, wanted_ms) =
+            (poll.zones.iter().flatten().count() == 1, walls.nearest(counted_ms));
+        let is_allowed = match self.standing {
+            Standing::Agreed { anchor } => anchor.allows(walls, counted_ms),
+            Standing::Guessed { .. } => walls.is_near(counted_ms),
+        };
+        // A time that goes back ends nothing, and a lone node that was frozen has no peer to tell it so.
+        if is_allowed || self.is_accepted(wanted_ms) || is_alone && wanted_ms < counted_ms {
+            Verdict::Follow
+        } else if wanted_ms > counted_ms && (is_alone || !self.is_agreed()) {
+            Verdict::Vouch(wanted_ms)
+        } else {
+            Verdict::Refuse(wanted_ms)
         }
-        match self.standing {
-            Standing::Guessed { since } if wanted_ms > counted_ms => {
-                let has_heard_all = poll.wall_clocks.len() == polled && !self.knows_past_jumps;
-                let may_trust = has_heard_all || now - since >= WAIT_FOR_TIMEKEEPERS;
-                if may_trust { Verdict::Follow } else { Verdict::Wait }
+    }
+
+    fn is_accepted(&self, offset_ms: i64) -> bool {
+        self.accepted_offset_ms.is_some_and(|it| it.abs_diff(offset_ms) <= LONGEST_TIME_STEP_MS)
+    }
+
+    fn vouch(&mut self, walls: Bounds, wanted_ms: i64) {
+        let since = match self.standing {
+            Standing::Guessed { since, .. } => since,
+            Standing::Agreed { .. } => {
+                (self.least_offset_ms, self.heard_offset_ms) =
+                    (Some(self.offset_ms), Some(wanted_ms));
+                Instant::default()
             }
-            _ => Verdict::Refuse(wanted_ms),
-        }
+        };
+        self.standing = Standing::Guessed { since, is_vouched: true };
+        self.refused_offset_ms = Some(wanted_ms);
+        self.move_into(walls);
     }
 
     fn look_for_jump(&mut self, now: Instant) {
@@ -363,16 +408,44 @@ impl AgreedTime {
         }
     }
 
+    /// Follows bounds that the rule allows. Only precise ones give an agreed time.
+    fn agree_on(&mut self, bounds: Bounds, now: Instant) {
+        self.move_into(bounds);
+        let offset_ms = self.offset_ms;
+        let is_new = match self.standing {
+            Standing::Agreed { anchor } => {
+                anchor.offset_ms.abs_diff(offset_ms) > LONGEST_TIME_STEP_MS + TOLERANCE_MS
+            }
+            Standing::Guessed { .. } => bounds.is_precise(),
+        };
+        if is_new {
+            self.standing = Standing::Agreed { anchor: Anchor { offset_ms, at: now } };
+        }
+    }
+
     fn move_into(&mut self, bounds: Bounds) {
         let (Bounds { least, most }, is_precise) = (bounds, bounds.is_precise());
-        if is_precise {
-            self.standing = Standing::Agreed;
-        }
         if !(least..=most).contains(&self.offset_ms) {
             // The far end of wide bounds may be a wrong zone's, so only the near end is trusted.
             self.offset_ms =
                 if is_precise { least.midpoint(most) } else { self.offset_ms.clamp(least, most) };
         }
+    }
+}
+
+impl Anchor {
+    fn drift_towards(&mut self, offset_ms: i64, now: Instant) {
+        let most_ms = (now.max(self.at) - self.at).as_millis() as u64 / DRIFT_ONE_IN;
+        self.offset_ms += (offset_ms - self.offset_ms).clamp(-(most_ms as i64), most_ms as i64);
+        self.at = self.at + ms(most_ms * DRIFT_ONE_IN);
+    }
+
+    /// Whether the agreed offset may step into these bounds.
+    fn allows(self, bounds: Bounds, offset_ms: i64) -> bool {
+        let wanted_ms = bounds.nearest(offset_ms);
+        bounds.is_near(offset_ms)
+            && (wanted_ms == offset_ms
+                || wanted_ms.abs_diff(self.offset_ms) <= LONGEST_TIME_STEP_MS)
     }
 }
 

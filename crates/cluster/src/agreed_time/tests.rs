@@ -80,6 +80,11 @@ impl Bench {
         Some((by_ms + MINUTE / 2).div_euclid(MINUTE) * MINUTE)
     }
 
+    /// The error of the time that it vouches for.
+    fn vouched(&self) -> Option<i64> {
+        Some(self.0.vouched_ms(self.1)? as i64 - read(self.1, 0).unix_ms as i64)
+    }
+
     fn accept(&mut self, error_ms: i64) {
         self.0.accept(read(self.1, error_ms).unix_ms, self.1);
     }
@@ -232,11 +237,56 @@ fn a_node_that_restarts_during_a_jump_waits_for_a_peer_that_kept_the_time() {
 }
 
 #[test]
-fn a_cluster_that_was_off_trusts_its_clocks_once_all_have_answered_or_had_time_to() {
-    assert_eq!(Bench::restart(WEEK).poll(&[wrong(WEEK); 3]), Some(WEEK));
-    let (mut bench, zones) = (Bench::restart(WEEK), [wrong(WEEK), wrong(WEEK), DARK]);
-    assert_eq!([(); 2].map(|()| bench.poll(&zones)), [None, Some(WEEK)]);
+fn a_cluster_that_was_off_only_vouches_for_its_clocks_until_an_operator_accepts_them() {
+    for zones in
+        [[wrong(WEEK); 3], [wrong(WEEK), wrong(WEEK), DARK], [RIGHT, wrong(WEEK), wrong(WEEK)]]
+    {
+        let mut bench = Bench::restart(zones[0][0].unwrap());
+        assert_eq!([(); 3].map(|()| bench.poll(&zones)), [None; 3]);
+        assert_eq!((bench.vouched(), bench.refused()), (Some(WEEK), Some(WEEK)));
+        assert_eq!(bench.0.lapsed_ms(bench.1), Some(read(bench.1, 0).unix_ms));
+        bench.accept(WEEK);
+        assert_eq!(
+            (bench.poll(&zones), bench.vouched(), bench.refused()),
+            (Some(WEEK), None, None)
+        );
+    }
     assert_eq!(Bench::restart(0).poll(&[RIGHT, RIGHT, DARK]), Some(0));
+}
+
+#[test]
+fn clocks_that_were_vouched_for_and_are_then_mended_need_no_operator() {
+    let mut bench = Bench::restart(WEEK);
+    assert_eq!(bench.poll(&[wrong(WEEK); 3]), None);
+    assert_eq!((bench.poll(&[wrong(5 * MINUTE); 3]), bench.vouched()), (None, Some(5 * MINUTE)));
+    assert_eq!((bench.poll(&[RIGHT; 3]), bench.vouched(), bench.refused()), (Some(0), None, None));
+}
+
+#[test]
+fn small_steps_are_followed_for_a_minute_in_all() {
+    for step_ms in [25_000, -25_000] {
+        let mut bench = Bench::agreed(3);
+        let errors = [1, 2, 3, 4].map(|steps| bench.poll(&[wrong(steps * step_ms); 3]));
+        assert_eq!(errors, [1, 2, 2, 2].map(|steps| Some(steps * step_ms)));
+        assert!(bench.refused().is_some());
+        assert_eq!((bench.poll(&[RIGHT; 3]), bench.refused()), (Some(0), None));
+    }
+}
+
+#[test]
+fn drift_is_followed_for_ever() {
+    let mut bench = Bench::agreed(3);
+    for error_ms in (0..30_000).map(|polls| 5 * polls) {
+        assert!(bench.poll(&[wrong(error_ms); 3]).unwrap().abs_diff(error_ms) < 30);
+    }
+}
+
+#[test]
+fn a_node_that_is_frozen_again_and_again_follows_its_peers() {
+    let mut bench = Bench::agreed(3);
+    for missed_ms in (1..=5).map(|times| 40_000 * times) {
+        assert_eq!(bench.poll_running(&[wrong(missed_ms); 3], None), Some(missed_ms));
+    }
 }
 
 #[test]
@@ -247,10 +297,14 @@ fn a_cluster_that_starts_with_clocks_behind_its_disks_follows_their_correction()
 }
 
 #[test]
-fn a_node_that_is_alone_follows_its_clock() {
-    let mut time = AgreedTime::new(NodeId(0), read(Instant(0), 0));
-    for (at, error_ms) in [(Instant(0), 0), (Instant(0) + POLL_EVERY, WEEK)] {
+fn a_node_that_is_alone_only_vouches_for_a_jump_ahead() {
+    let (mut time, mut at) = (AgreedTime::new(NodeId(0), read(Instant(0), 0)), Instant(0));
+    for (error_ms, reached_ms, is_vouched) in
+        [(0, 0, false), (WEEK, 0, true), (0, 0, false), (-WEEK, -WEEK, false)]
+    {
         time.poll(read(at, error_ms), || vec![vec![NodeId(0)]]);
-        assert_eq!(time.reached_ms(at), Some(read(at, error_ms).unix_ms));
+        assert_eq!(time.reached_ms(at), Some(read(at, reached_ms).unix_ms));
+        assert_eq!(time.vouched_ms(at), is_vouched.then_some(read(at, error_ms).unix_ms));
+        at = at + POLL_EVERY;
     }
 }

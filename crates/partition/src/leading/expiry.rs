@@ -78,8 +78,7 @@ impl Expiry {
         env: &mut Env,
     ) {
         let view = env.view();
-        // The directory's keys stand for watchers, which may come back.
-        let may_lapse = !view.is_time_agreed() && !core.descriptor().is_directory();
+        let may_lapse = may_lapse(core, view);
         let look = |it: &State| {
             let lapse_ms = may_lapse.then(|| self.lapse_ms_of(it, view)).flatten();
             (it.next_expiry_ms(), lapse_ms, it.is_deleted())
@@ -125,6 +124,10 @@ impl Expiry {
             self.set_timer(env);
         } else if !may_expire(core, env.view()) && !self.has_lapsed(env.view()) {
             forget_large_results(generation, writes, core, env);
+            // It may have had an agreed time when the state last changed.
+            if let Some(state) = core.content().cached().filter(|_| may_lapse(core, env.view())) {
+                self.next_lapse_ms = ShortTime::new(self.lapse_ms_of(state, env.view()));
+            }
             env.wake(env.now() + ms(1000));
         } else if !self.has_turn {
             env.push(Effect::WantsExpiryTurn);
@@ -222,6 +225,12 @@ impl Expiry {
     }
 }
 
+/// The directory's keys stand for watchers, which may come back.
+#[inline]
+fn may_lapse(core: &Core, view: View) -> bool {
+    !view.is_time_agreed() && !core.descriptor().is_directory()
+}
+
 /// A guess may be behind what has lapsed.
 #[inline]
 fn latest_ms(view: View) -> u64 {
@@ -248,8 +257,21 @@ pub(super) fn stamp(clock: Clock, view: View) -> Clock {
     let clock = Clock { has_jumped: has_time_jumped(view), level: view.catalog().level, ..clock };
     match clock.is_agreed {
         true => clock,
-        false => Clock { reached_ms: view.time().reached_ms(view.now()).unwrap_or(0), ..clock },
+        false => {
+            let reached_ms = view.time().reached_ms(view.now()).unwrap_or(0);
+            Clock {
+                reached_ms,
+                vouched_ms: view.time().vouched_ms(view.now()).unwrap_or(0),
+                ..clock
+            }
+        }
     }
+}
+
+/// The time by which results may be forgotten. Unless it is agreed, [`Writes::latest_horizon_ms`] must allow that too.
+#[inline]
+pub(super) fn time_for_results_ms(view: View) -> u64 {
+    view.time().vouched_ms(view.now()).or_else(|| view.time().reached_ms(view.now())).unwrap_or(0)
 }
 
 pub(crate) fn items_of(finding: &Finding) -> &[Item] {
@@ -304,7 +326,7 @@ fn forget_large_results(
     let (view, now_ms) = (env.view(), env.view().agreed_ms());
     let ttl_ms = result_ttl_ms(core, view);
     let latest_ms = writes.latest_horizon_ms(ttl_ms, view).saturating_add(ttl_ms);
-    let past_ms = view.time().reached_ms(view.now()).unwrap_or(0).min(now_ms).min(latest_ms);
+    let past_ms = time_for_results_ms(view).min(now_ms).min(latest_ms);
     if large_results_expiry_ms(core, view).is_some_and(|at| at <= past_ms)
         && generation.may_propose(core)
     {

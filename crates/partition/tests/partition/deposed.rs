@@ -51,7 +51,7 @@ fn a_timer_needs_a_round_that_began_after_it_was_read() {
     group.write(str::from_utf8(&key).unwrap(), 10, &ALL);
     for _ in 0..2 {
         group.hosts[0].wait(1);
-        let search = Search { queue: "craft", now_ms: 1, after: None, limit: 1 };
+        let search = Search { queue: "craft", now_ms: 1, vouched_ms: None, after: None, limit: 1 };
         let (sight, claim) =
             group.hosts[0].call(|it, env| feeder(it, env).unwrap().timers(search, env)).unwrap();
         assert_eq!((sight.due.len(), standing(&mut group, claim)), (1, Standing::Pending));

@@ -41,7 +41,7 @@ pub(super) fn lower(
     };
     if id.is_empty() {
         // The delay counts from the ID's time, and a guess may be far behind.
-        if !handle.has_agreed_time() {
+        if !handle.knows_time_of_day() {
             let message = "a timer with no request ID needs a time that most zones agree on, and \
                            there is none yet: give the request an ID";
             return Err(Error::new(Reason::Unavailable, message));

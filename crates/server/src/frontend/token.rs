@@ -89,7 +89,7 @@ impl Token {
     /// Whether the token is good now, as far as `catalog` shows.
     pub(super) fn check(&self, handle: &NodeHandle, catalog: &Catalog) -> Result<(), Error> {
         // Read first, so that a time which is agreed in between is not mistaken for the one used.
-        let is_agreed = handle.has_agreed_time();
+        let is_agreed = handle.knows_time_of_day();
         let reached_ms = if is_agreed { None } else { handle.reached_ms() };
         let now_ms = handle.unix_ms().max(reached_ms.map_or(0, |it| it + UNLOGGED_TIME_MS));
         match self.check_at(now_ms, catalog) {

@@ -245,7 +245,8 @@ impl Queue {
     ) -> Result<(), NotNow> {
         let entry = self.entries.entry(id).or_default();
         let (after, limit) = entry.leases.next_look(self.polls[0].room.0);
-        let search = Search { queue: &self.name, now_ms: reached_ms(view), after, limit };
+        let (now_ms, vouched_ms) = (reached_ms(view), view.time().vouched_ms(view.now()));
+        let search = Search { queue: &self.name, now_ms, vouched_ms, after, limit };
         let found = partitions.table().find(id).and_then(|index| {
             partitions.run(index, traffic, view, |it, env| {
                 let mut leader = feeder(it, env)?;

@@ -194,8 +194,7 @@ fn check_first_write(
         return Ok(birth_record::rejection(body).map(|it| Creation::Rejected(record(), it)));
     }
     if !body.is_trade()
-        && view.is_time_agreed()
-        && id.issued_ms() > view.agreed_ms() + MAX_ID_LEAD_MS
+        && view.time().of_day_ms(view.now()).is_some_and(|it| id.issued_ms() > it + MAX_ID_LEAD_MS)
     {
         return Err(Failure::RequestIdFromFuture);
     }

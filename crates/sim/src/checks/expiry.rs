@@ -20,7 +20,18 @@ fn has_ended(sight: &Sight, clock: Clock) -> bool {
     sight.end_ms.is_some_and(|it| is_due(it, clock))
 }
 
-pub(super) fn check_not_early(before: &Sight, after: &Sight, clock: Clock) -> Result<(), String> {
+/// A provisional deadline bears a time of day, and so is judged by the one that most zones vouch for.
+pub(super) fn check_lapse(mut before: Sight, after: &Sight, clock: Clock) -> Result<(), String> {
+    let keys = before.expiries_ms.iter_mut().map(|(key, at_ms)| (Some(*key), at_ms));
+    for (key, at_ms) in keys.chain(before.end_ms.as_mut().map(|it| (None, it))) {
+        if before.provisional.contains(&key) && *at_ms <= clock.vouched_ms {
+            *at_ms = 0;
+        }
+    }
+    check_not_early(&before, after, Clock { is_agreed: true, ..clock })
+}
+
+fn check_not_early(before: &Sight, after: &Sight, clock: Clock) -> Result<(), String> {
     let is_early = |key: &&Key| {
         !after.items.contains_key(key) && due_keys(before, clock).all(|it| it != **key)
     };

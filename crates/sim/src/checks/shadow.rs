@@ -26,6 +26,8 @@ pub(super) struct Sight {
     pub(super) is_sealed: bool,
     pub(super) items: Items,
     pub(super) expiries_ms: Vec<(Key, u64)>,
+    /// The keys whose deadlines are provisional. `None` stands for the whole partition.
+    pub(super) provisional: BTreeSet<Option<Key>>,
     /// When the whole partition expires.
     pub(super) end_ms: Option<u64>,
     /// The attempts that hold keys here.
@@ -66,6 +68,9 @@ impl Shadow {
                 sight.items.insert(number(&it.key), item(it));
                 sight.expiries_ms.extend(it.expires_at_ms.map(|at| (number(&it.key), at)));
             }
+            let keys = page.provisional_ttls_ms.iter().map(|it| &page.items[*it.0 as usize].key);
+            sight.provisional.extend(keys.map(|it| Some(number(it))));
+            sight.provisional.extend(page.summary.provisional_ttl_ms.map(|_| None));
             let ends = [page.summary.expires_at_ms, self.ends_ms.filter(|_| !is_deleted)];
             (sight.end_ms, unread) = (ends.into_iter().flatten().min(), page.next);
         }

@@ -130,8 +130,8 @@ impl Trades {
         }
         if let Command::Lapse(clock) = command {
             let shadow = self.shadows.get_mut(&id).expect("it has begun");
-            let ((before, _), clock) = (shadow.apply(command), Clock { is_agreed: true, ..*clock });
-            expiry::check_not_early(&before, &shadow.sight, clock).map_err(wrong)?;
+            let (before, _) = shadow.apply(command);
+            expiry::check_lapse(before, &shadow.sight, *clock).map_err(wrong)?;
             self.note_moment([id]);
             return Ok(());
         }

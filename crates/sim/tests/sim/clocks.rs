@@ -627,9 +627,9 @@ fn a_key_lasts_its_time_while_most_zones_are_ahead() -> Result<(), Violation> {
     Ok(())
 }
 
-/// The others have nobody to tell them that they were not off for a week.
+/// At first they have nobody to tell them that they were not off for a week.
 #[test]
-fn a_zone_that_kept_running_does_not_follow_two_that_started_with_fast_clocks()
+fn two_zones_that_started_with_fast_clocks_follow_the_one_that_kept_running()
 -> Result<(), Violation> {
     let mut cluster = three_zones();
     cluster.log_time();
@@ -640,7 +640,7 @@ fn a_zone_that_kept_running_does_not_follow_two_that_started_with_fast_clocks()
     cluster.inflict(Harm::ClockJump(WEEK_MS).on(others));
     cluster.inflict_for(Harm::Kill.on(others), 1000);
     cluster.wait(40_000)?;
-    assert_eq!(count_refusing(&cluster), 3);
+    assert_eq!(count_refusing(&cluster), 9);
     assert!(has(&mut cluster, "k99")?, "the key expired early");
     Ok(())
 }

@@ -28,7 +28,7 @@ const HAS_PROVISIONAL: u64 = 1 << 32;
 struct Branch {
     /// It holds the keys from here to the next branch's start. The first branch's is ignored.
     start: Box<[u8]>,
-    /// The earliest final deadline in the leaf, or zero if a head from below level 4 did not say.
+    /// The earliest [`Deadline::lapse_ms`] in the leaf, or zero if a head from below level 4 did not say.
     /// This and the next are the only index that expiry has.
     next_final_ms: u64,
     has_provisional: bool,
@@ -52,16 +52,15 @@ impl Branch {
     fn may_have(&self, due: Due) -> bool {
         match due {
             Due::Agreed(now_ms) => self.next_expiry_ms() <= now_ms,
-            Due::Counted(now_ms) => self.next_final_ms <= now_ms,
+            Due::Counted(now_ms, _) => self.next_final_ms <= now_ms,
         }
     }
 
     fn index_again(&mut self, pager: &mut Pager) -> Result<(), Damage> {
-        let mut has_provisional = false;
-        let times_ms = self.leaf.load(pager)?.due_times_ms();
-        let finals_ms = times_ms.inspect(|it| has_provisional |= *it == 0).filter(|it| *it != 0);
-        self.next_final_ms = finals_ms.min().unwrap_or(NEVER);
-        self.has_provisional = has_provisional;
+        (self.next_final_ms, self.has_provisional) =
+            self.leaf.load(pager)?.deadlines().fold((NEVER, false), |(next_ms, has_any), it| {
+                (next_ms.min(it.lapse_ms()), has_any || it.due_ms() == 0)
+            });
         Ok(())
     }
 }
@@ -143,7 +142,7 @@ impl Keys {
         self.next_expiry_ms
     }
 
-    /// No final deadline is earlier.
+    /// No deadline lapses earlier.
     pub(crate) fn next_final_ms(&self) -> u64 {
         match self.next_expiry_ms {
             0 => self.branches.iter().map(|it| it.next_final_ms).min().unwrap_or(NEVER),
@@ -213,12 +212,10 @@ impl Keys {
         let (old, overfull) =
             branch.leaf.edit(pager, |leaf| (leaf.put(&record), leaf.is_overfull()))?;
         branch.count += 1;
-        if let Some(due_ms) = record.due_ms() {
-            match due_ms {
-                0 => branch.has_provisional = true,
-                _ => branch.next_final_ms = branch.next_final_ms.min(due_ms),
-            }
-            self.next_expiry_ms = self.next_expiry_ms.min(due_ms);
+        if let Some(deadline) = deadline {
+            branch.has_provisional |= deadline.due_ms() == 0;
+            branch.next_final_ms = branch.next_final_ms.min(deadline.lapse_ms());
+            self.next_expiry_ms = self.next_expiry_ms.min(deadline.due_ms());
         }
         if let Some(old) = old {
             self.forget(index, key, &old, pager)?;
@@ -226,16 +223,16 @@ impl Keys {
         if overfull { self.split(index, pager) } else { Ok(()) }
     }
 
-    /// Makes a key's deadline final at the agreed time `now_ms`. Returns whether it was provisional.
-    pub(crate) fn confirm_deadline(
+    /// Gives a key that a step of expiry has taken its next deadline. Returns whether it has one.
+    pub(crate) fn renew_deadline(
         &mut self,
         key: &[u8],
-        now_ms: u64,
+        by: Due,
         level: Level,
         pager: &mut Pager,
     ) -> Result<bool, Damage> {
         let deadline = self.record(key, pager)?.and_then(|record| record.deadline);
-        let Some(deadline) = deadline.and_then(|it| it.confirm(now_ms, level)) else {
+        let Some(deadline) = deadline.and_then(|it| it.renew(by, level)) else {
             return Ok(false);
         };
         let index = self.locate(key);

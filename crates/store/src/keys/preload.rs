@@ -104,7 +104,7 @@ impl Keys {
             for branch in self.branches[span].iter_mut().filter(|it| it.may_have(due)) {
                 keys += branch.leaf.preload(pager)?.map_or(1, |leaf| {
                     let records = leaf.range(range.start, range.end);
-                    records.filter(|it| it.due_ms().is_some_and(|at| due.takes(at))).count()
+                    records.filter(|it| it.deadline.is_some_and(|it| due.takes(it))).count()
                 });
                 if keys >= MAX_EXPIRED_PER_STEP {
                     return Ok(());

@@ -37,7 +37,7 @@ impl Keys {
                     branch.index_again(pager)?;
                 }
                 let records = branch.leaf.load(pager)?.range(range.start, range.end);
-                let taken = records.filter(|it| it.due_ms().is_some_and(|at| due.takes(at)));
+                let taken = records.filter(|it| it.deadline.is_some_and(|it| due.takes(it)));
                 keys.extend(taken.take(limit - keys.len()).map(|record| record.key.to_vec()));
                 if keys.len() == limit {
                     return Ok(keys);

@@ -33,7 +33,8 @@ impl State {
     #[inline]
     pub fn next_lapse_ms(&self) -> Option<u64> {
         let Self { contents, .. } = self;
-        let at_ms = contents.final_deletion_ms().min(contents.keys.next_final_ms());
+        let end_ms = contents.deadline.map_or(NEVER, Deadline::lapse_ms);
+        let at_ms = end_ms.min(contents.lifetime_end_ms()).min(contents.keys.next_final_ms());
         Some(at_ms).filter(|it| *it != NEVER && contents.stage == super::Stage::Open)
     }
 
@@ -85,12 +86,14 @@ impl Contents {
     /// Deletes what is due, except that a provisional deadline is only made final.
     #[cold]
     pub(super) fn expire(&mut self, by: Due, body: &[u8], pager: &mut Pager) -> Result<(), Damage> {
-        let (Due::Agreed(now_ms) | Due::Counted(now_ms)) = by;
         let (level, shuts_out) = (self.level, self.level >= Level::THIRD);
-        if let Some(deadline) = self.deadline.filter(|it| by.takes(it.due_ms())) {
-            self.set_deadline(deadline.confirm(now_ms, level).or(Some(deadline)), pager)?;
+        let mut has_lapsed = false;
+        if let Some(deadline) = self.deadline.filter(|it| by.takes(*it)) {
+            let renewed = deadline.renew(by, level);
+            has_lapsed = renewed.is_none();
+            self.set_deadline(renewed.or(Some(deadline)), pager)?;
         }
-        if self.final_deletion_ms() <= now_ms && !self.holds_any() {
+        if (has_lapsed || self.final_deletion_ms() <= by.ms()) && !self.holds_any() {
             return self.delete_partition(true, pager);
         }
         let (mut expired, named) = (Vec::new(), Claim::of_write(own_part(body)));
@@ -104,9 +107,7 @@ impl Contents {
         }
         for key in due {
             let is_held = self.is_held(|| Some(Claim::key(&key, true)));
-            if is_held && !shuts_out
-                || self.keys.confirm_deadline(&key, now_ms, self.level, pager)?
-            {
+            if is_held && !shuts_out || self.keys.renew_deadline(&key, by, self.level, pager)? {
                 continue;
             }
             if is_held {

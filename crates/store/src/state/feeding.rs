@@ -100,6 +100,8 @@ impl Contents {
         (is_put, deadline): (bool, Option<Deadline>),
         pager: &mut Pager,
     ) -> Result<(), Damage> {
+        let version = self.next_version();
+        self.spells.iter_mut().filter(|_| is_put).for_each(|it| it.note_put(key, version));
         let Some(journal) = &mut self.journal else { return Ok(()) };
         if let Some(ttl_ms) = deadline.and_then(Deadline::provisional_ttl_ms).filter(|_| is_put) {
             journal.push_provisional(key, ttl_ms);

@@ -15,6 +15,7 @@ use crate::keys::Keys;
 use crate::paged::{Ledger, Sealer};
 use crate::read_budget::ReadBudget;
 use crate::results::Results;
+use crate::spells::Spells;
 use crate::trade_record::PackedRecord;
 use crate::{Damage, Level, RestoreTime, Retention, Sealed, Version};
 
@@ -23,6 +24,8 @@ const FORMAT: u8 = 5;
 /// The flags of level 4. A journal follows them.
 const IS_SEALED: u8 = 1;
 const HAS_JOURNAL: u8 = 2;
+/// From level 5. They follow the journal.
+const HAS_SPELLS: u8 = 64;
 
 impl State {
     /// Writes out what has changed since the last seal or open. From then on, `Pages` must serve
@@ -94,8 +97,10 @@ impl Contents {
             }
         }
         // What a later level has added is left out, as long as all that follows is empty too.
-        let flags =
-            u8::from(self.is_sealed) * IS_SEALED + u8::from(self.journal.is_some()) * HAS_JOURNAL;
+        let spells = self.spells.as_ref().filter(|it| !it.is_empty());
+        let flags = u8::from(self.is_sealed) * IS_SEALED
+            + u8::from(self.journal.is_some()) * HAS_JOURNAL
+            + u8::from(spells.is_some()) * HAS_SPELLS;
         let (head, has_fourth) = (&mut sealer.head, flags != 0 || self.trades.is_some());
         if self.level != Level::default() || self.holds.is_some() || has_fourth {
             head.push(self.level.above_first);
@@ -107,6 +112,7 @@ impl Contents {
             head.push(flags);
         }
         self.journal.iter_mut().for_each(|it| it.seal(sealer));
+        spells.iter().for_each(|it| it.seal(&mut sealer.head));
         self.trades.iter().for_each(|it| it.seal(&mut sealer.head));
     }
 
@@ -160,6 +166,10 @@ impl Contents {
             journal: match flags & HAS_JOURNAL {
                 0 => None,
                 _ => Some(Box::new(Journal::open(head, ledger)?)),
+            },
+            spells: match flags & HAS_SPELLS {
+                0 => None,
+                _ => Some(Box::new(Spells::open(head)?)),
             },
             trades: match head.is_empty() {
                 true => None,

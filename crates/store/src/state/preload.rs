@@ -75,7 +75,7 @@ impl State {
                 contents.preload_for_clock((clock, Due::Agreed(clock.now_ms)), &[], &mut pager)
             }
             Some(CommandView::Lapse(clock)) => {
-                contents.preload_for_clock((clock, Due::Counted(clock.now_ms)), &[], &mut pager)
+                contents.preload_for_clock((clock, Due::of_lapse(clock)), &[], &mut pager)
             }
             Some(CommandView::Annotate { .. }) => {
                 contents.journal.as_mut().map_or(Ok(()), |it| it.records.preload_latest(&mut pager))

@@ -328,24 +328,32 @@ fn problems(reports: &[Report], refusing: Vec<String>) -> Vec<String> {
 }
 
 fn refused_jump(reports: &[Report]) -> Option<String> {
-    let jumps =
-        reports.iter().filter_map(|it| Some((it.node.id, it.status.as_ref().ok()?.refused_jump?)));
+    let statuses = reports.iter().filter_map(|report| report.status.as_ref().ok());
+    let jumps = statuses.filter_map(|it| Some((it.node, (it.refused_jump?.by_ms, it.lacks_time))));
     let (nodes, jumps): (Vec<_>, Vec<_>) = jumps.unzip();
-    let by_ms = jumps.first()?.by_ms;
+    let &(by_ms, lacks_time) = jumps.first()?;
+    let span = Duration::from_secs((by_ms.unsigned_abs() + 30_000) / 60_000 * 60);
+    let span = humantime::format_duration(span);
+    let what = match by_ms > 0 {
+        true if lacks_time => format!(
+            "say that the cluster was off for {span}, which no node has counted. Earlier expiries \
+             and timers are that much late, and restores wait"
+        ),
+        true => format!("have jumped ahead by {span}, and are not followed"),
+        false => format!("have jumped back by {span}, and are not followed"),
+    };
     Some(format!(
-        "{}: most zones' clocks have jumped {} by {}, and are not followed. If they are wrong, mend \
-         them. If they are right, run `edgeward cluster accept-time`.",
+        "{}: most zones' clocks {what}. If they are wrong, mend them. If they are right, run \
+         `edgeward cluster accept-time`.",
         names(&nodes),
-        if by_ms > 0 { "ahead" } else { "back" },
-        humantime::format_duration(Duration::from_secs(
-            (by_ms.unsigned_abs() + 30_000) / 60_000 * 60
-        )),
     ))
 }
 
 fn lacking_time(reports: &[Report]) -> Option<String> {
     let statuses = reports.iter().filter_map(|report| report.status.as_ref().ok());
-    let nodes = Vec::from_iter(statuses.filter(|it| it.lacks_time).map(|it| it.node));
+    let nodes = Vec::from_iter(
+        statuses.filter(|it| it.lacks_time && it.refused_jump.is_none()).map(|it| it.node),
+    );
     (!nodes.is_empty()).then(|| {
         format!(
             "{}: too few zones have confirmed the time since the start, so keys expire late there. If \

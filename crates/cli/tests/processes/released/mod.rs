@@ -209,7 +209,7 @@ fn a_snapshot_that_the_earlier_release_would_have_found_old_is_still_found_old()
 fn a_snapshot_from_just_before_the_upgrade_is_found_old_after_it() {
     let cluster = Recorded::unpack(STOPPED);
     run(&cluster, 0, "cp -r $OUT/n1/data $OUT/snapshot");
-    cluster.start_and_wait();
+    cluster.start_at(edgeward_backup::unix_ms());
     run(&cluster, 0, "edgeward put local/ada-saved gold 200");
     until_well(&cluster);
     cluster.put_back(NodeId(1), "snapshot");
