@@ -428,4 +428,5 @@ Checks that were wrong, too kind, or dependent on timing.
 - [Two fresh seeds stuck](two-seeds-that-stuck.md). Open.
 - [Two ways in which a given-up zone still drops its copies](copies-that-a-given-up-zone-still-drops.md). Open.
 - [Dead keepers hold up a move between live zones](a-move-that-keepers-hold-up.md). Open.
+- [One request ID paid twice](one-id-paid-twice.md).
 - [A restore waited for a registry](a-registry-taken-back-under-a-restore.md) whose creation its own write had taken back.

@@ -163,7 +163,7 @@ impl Body {
 
     /// Whether it holds a [`Write::Transaction`].
     pub fn is_transaction(&self) -> bool {
-        self.0.first() == Some(&TRANSACTION)
+        is_transaction(&self.0)
     }
 
     /// How many conditions and actions it has.
@@ -409,6 +409,10 @@ pub(crate) fn is_taken_closed(body: &[u8]) -> bool {
 #[inline]
 pub(crate) fn is_trade(body: &[u8]) -> bool {
     body.first() == Some(&TRADE)
+}
+
+pub(crate) fn is_transaction(body: &[u8]) -> bool {
+    body.first() == Some(&TRANSACTION)
 }
 
 /// The part that a step of a trade carries, or else the write itself.

@@ -44,6 +44,12 @@ impl Level {
         self >= Self::FIFTH
     }
 
+    /// Whether a player's write keeps other subjects from making the very same one under its request ID.
+    #[inline]
+    pub fn keeps_deeds(self) -> bool {
+        self >= Self::FIFTH
+    }
+
     /// Whether backups are of format 7, which `bf22d2d2` cannot read.
     pub fn dates_backups(self) -> bool {
         self >= Self::FIFTH

@@ -330,7 +330,7 @@ pub enum Rejection {
     /// Its outcome is unknown to its sender, whose own attempt that write may have been.
     #[error(
         "another subject has made this write under this request ID, so it is not made again: \
-         if a server began it, a repeat with a server's token gets its result"
+         its first sender gets the result, and so does a server if a server began it"
     )]
     MadeByAnother,
     /// It is not remembered, and its leader tries the request again. No client sees it.

@@ -10,6 +10,7 @@
 //! 3. If another subject has made the very same write under the other ID, it is not made again. Its
 //!    sender may be a server whose attempts were lost until it became a player. It may as well be a
 //!    stranger, so it is not given the result.
+//!    A player's write is found by [its receipt](crate::deeds) instead.
 
 use crate::result_run::{Marks, Outcome};
 use crate::{Rejection, RequestId, Sender};

@@ -1,5 +1,7 @@
 //! One page of request results, in the order of their IDs.
 
+use std::ops::RangeInclusive;
+
 use crate::codec::{Cursor, Encode};
 use crate::paged::{Content, Kind};
 use crate::{ActionResult, Damage, Rejection, RequestId, Version, Written};
@@ -75,6 +77,11 @@ impl Run {
                 .map_err(|_| Damage::Undecodable(format!("the result of {id:?}")))?,
         };
         Ok(Some((receipt.marks, outcome)))
+    }
+
+    #[inline]
+    pub(crate) fn has_any_in(&self, ids: &RangeInclusive<RequestId>) -> bool {
+        self.receipts.get(self.position(*ids.start())).is_some_and(|it| it.id() <= *ids.end())
     }
 
     /// The size of the outcome recorded for `id`. It is zero for a lone put, and if there is none.

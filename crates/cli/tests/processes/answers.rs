@@ -65,13 +65,11 @@ async fn a_retry_gets_the_first_result_whatever_token_its_subject_holds_by_then(
         let is_shared = of(&other_server).outcome(id).await.unwrap().outcome.is_some();
         assert_eq!(is_shared, grant == GRANTS[3]);
         assert_eq!(of(&bob).outcome(id).await.unwrap().outcome, None);
-        // The very write that a server has made might be that server's repeat, which is tested below.
-        if is_shared {
-            let write = format!(r#""partition":"p/guild","request_id":"{id}",{PRIZE}"#);
-            assert_eq!(refusal(&cluster, "bob", "transact", &write), UNKNOWN);
-            assert_eq!(of(&bob).outcome(id).await.unwrap().outcome, None);
-        }
-        let own = || if is_shared { Transaction::new().add("gold", 6) } else { prize() };
+        // The very write that another has made might be its repeat.
+        let write = format!(r#""partition":"p/guild","request_id":"{id}",{PRIZE}"#);
+        assert_eq!(refusal(&cluster, "bob", "transact", &write), UNKNOWN);
+        assert_eq!(of(&bob).outcome(id).await.unwrap().outcome, None);
+        let own = || Transaction::new().add("gold", 6);
         assert_eq!(of(&bob).transact(own()).request_id(id).await.unwrap().version, version + 1);
         for later in &clients {
             assert!(of(later).outcome(id).await.unwrap().outcome.is_some(), "{grant}");
@@ -108,7 +106,8 @@ async fn a_retry_gets_the_first_result_whatever_token_its_subject_holds_by_then(
 fn post(cluster: &TestCluster, token: &str, method: &str, fields: &str) -> serde_json::Value {
     let node = &cluster.topology().nodes().next().unwrap().client_address;
     let curl = format!(r#"curl -s --cacert "$EDGEWARD_CA" -H "Authorization: Bearer {token}""#);
-    let json = format!(r#"{{"keyspace":"local","timeout_ms":{},{fields}}}"#, PATIENCE.as_millis());
+    let keyspace = if method == "trade" { "" } else { r#""keyspace":"local","# };
+    let json = format!(r#"{{{keyspace}"timeout_ms":{},{fields}}}"#, PATIENCE.as_millis());
     let said = shell(cluster, &format!("{curl} https://{node}/v1/{method} -d '{json}'")).stdout;
     serde_json::from_slice(&said).unwrap()
 }
@@ -198,12 +197,39 @@ async fn a_player_that_was_first_holds_no_server_back_and_keeps_its_own_result_a
     let id = RequestId::generate();
     let mut answers = Vec::new();
     for client in [&player, &lobby, &server, &player, &lobby] {
-        let paid = client.partition("local", "p/bank").transact(prize()).request_id(id).await;
+        let write = if std::ptr::eq(client, &lobby) { prize().add("fee", 1) } else { prize() };
+        let paid = client.partition("local", "p/bank").transact(write).request_id(id).await;
         answers.push((paid.unwrap().version, issue(client, id).await.partition.name().clone()));
     }
     let (adas, lobbys) = (answers[0].clone(), answers[1].clone());
     assert!((adas.0, lobbys.0) == (1, 2) && adas.1 != lobbys.1);
     assert_eq!(answers[2..], [adas.clone(), adas, lobbys]);
+}
+
+#[test]
+fn a_write_or_a_trade_that_a_narrow_token_has_made_is_not_paid_again_under_its_id() {
+    let cluster = TestCluster::running(1, &[]);
+    let token = |who, grant| format!("$(edgeward token create {who} --keyspace local {grant})");
+    let part = |name| format!(r#""keyspace":"local","partition":"p/{name}",{PRIZE}"#);
+    let calls = [
+        ("transact", format!(r#""partition":"p/ada",{PRIZE}"#)),
+        ("trade", format!(r#""parts":[{{{}}},{{{}}}]"#, part("ada"), part("bob"))),
+    ];
+    run(&cluster, 0, "edgeward put local/p/ada gold 0 && edgeward put local/p/bob gold 0");
+    for (first, (method, call)) in
+        GRANTS[..3].iter().flat_map(|it| calls.iter().map(move |call| (it, call)))
+    {
+        let call = format!(r#""request_id":"{}",{call}"#, RequestId::generate());
+        assert_eq!(insist(&cluster, &token("first", *first), method, &call).get("error"), None);
+        for second in &GRANTS[2..] {
+            let error = &insist(&cluster, &token("second", *second), method, &call)["error"];
+            assert_eq!(format!("{} {}", error["reason"], error["fate"]), UNKNOWN, "{first}");
+        }
+    }
+    for (name, gold) in [("ada", "30"), ("bob", "15")] {
+        let read = format!(r#""partition":"p/{name}","key":"gold""#);
+        assert_eq!(insist(&cluster, "$EDGEWARD_TOKEN", "get", &read)["item"]["value"], gold);
+    }
 }
 
 #[tokio::test]

@@ -6,6 +6,7 @@
 //! Once a call finds everything at hand, the command or read that follows reads no other page. A
 //! node counts on that, because it cannot wait for the disk halfway through a command.
 
+use super::request_ids::deed;
 use super::{Contents, State, direction};
 use crate::body::{ActionView, PutView, TestView, WriteView, is_trade, own_part};
 use crate::command::CommandView;
@@ -14,7 +15,7 @@ use crate::key_range::{KeyRange, past_prefix};
 use crate::limits::{MAX_EXPIRED_PER_STEP, MAX_RANGE_DELETE_KEYS, MAX_SCAN_ITEMS, at_most};
 use crate::paged::Pager;
 use crate::transaction::{check_load, needs_value};
-use crate::{Clock, Damage, Pages, Read, RequestId, TradeStep, Version};
+use crate::{Clock, Damage, Pages, Read, RequestId, Sender, TradeStep, Version};
 
 #[derive(Clone, Copy, PartialEq)]
 enum Turn {
@@ -55,14 +56,12 @@ impl State {
         let (contents, mut pager) = self.parts(pages)?;
         match CommandView::parse(command) {
             // Results leave memory when they are sealed, even if all the keys stay.
-            Some(CommandView::Write { id, sender, body, .. }) if is_resident => {
-                contents.preload_other_results(id, body, &mut pager)?;
-                contents.results.preload(id, sender, &mut pager)
+            Some(CommandView::Write { id, sender, body, clock, .. }) if is_resident => {
+                contents.preload_results((id, sender), body, clock, &mut pager)
             }
             Some(CommandView::Write { id, sender, body, clock, .. }) => {
                 contents.preload_for_clock((clock, Due::Agreed(clock.now_ms)), body, &mut pager)?;
-                contents.results.preload(id, sender, &mut pager)?;
-                contents.preload_other_results(id, body, &mut pager)?;
+                contents.preload_results((id, sender), body, clock, &mut pager)?;
                 // A commit reads no value.
                 if let Some(part) =
                     contents.holds.as_ref().and_then(|it| Some(it.held(id)?.part.clone()))
@@ -142,6 +141,21 @@ impl Contents {
         self.history.as_mut().map_or(Ok(()), |history| history.preload_latest(pager))?;
         self.journal.as_mut().map_or(Ok(()), |journal| journal.records.preload_latest(pager))?;
         self.preload_expiry(time, body, pager)
+    }
+
+    #[inline]
+    fn preload_results(
+        &mut self,
+        (id, sender): (RequestId, Option<Sender>),
+        body: &[u8],
+        clock: Clock,
+        pager: &mut Pager,
+    ) -> Result<(), Damage> {
+        if let Some(deed) = deed((id, sender), body, self.level.max(clock.level)) {
+            self.results.preload_receipt(deed, pager)?;
+        }
+        self.results.preload(id, sender, pager)?;
+        self.preload_other_results(id, body, pager)
     }
 
     /// A decision looks for a result under its attempt's ID too, and its end and a preparation for those under the client's.

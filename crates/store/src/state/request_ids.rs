@@ -1,17 +1,59 @@
-//! What a trade's holders remember of its request ID. It needs level 4.
+//! What a partition remembers of a request ID besides its result: a player's [receipt](crate::deeds), and from level 4 a holder's mark.
 //!
 //! **The rule: a request ID changes a partition at most once.** A holder leaves a mark under the ID, where a
 //! result would be. The mark refuses any other write or trade, and a result refuses any holder.
 
 use super::Contents;
+use crate::body::{WriteView, is_trade};
+use crate::deeds::{Deed, Kind};
 use crate::paged::Pager;
 use crate::remembered::Remembered;
 use crate::result_run::{Marks, Outcome};
-use crate::{Damage, Rejection, RequestId, TradeRequest};
+use crate::{
+    Damage, Decision, Level, Rejection, RequestId, Sender, TradeRequest, TradeStep, Version,
+};
 
 const MARK: Outcome = Err(Rejection::OtherDecider);
 
+/// What a command does for its client, if it may change something.
+#[inline]
+pub(super) fn deed(
+    (id, sender): (RequestId, Option<Sender>),
+    body: &[u8],
+    level: Level,
+) -> Option<Deed<'_>> {
+    let sender = sender.filter(|_| level.keeps_deeds())?;
+    if !is_trade(body) {
+        return Some(Deed::new(id, sender, Kind::Write(body)));
+    }
+    let Ok(WriteView::Trade { step, .. }) = WriteView::parse(body) else { return None };
+    match *step {
+        TradeStep::Decide(Decision { fingerprint, .. }) if fingerprint != Decision::OF_VIEW => {
+            Some(Deed::new(id, sender, Kind::Trade(fingerprint)))
+        }
+        _ => None,
+    }
+}
+
 impl Contents {
+    /// For a player's request that has just had this outcome, at version `before`.
+    pub(super) fn leave_receipt(
+        &mut self,
+        (deed, body): (Deed, &[u8]),
+        (marks, outcome): (Marks, &Outcome),
+        before: Version,
+        pager: &mut Pager,
+    ) -> Result<(), Damage> {
+        // A decider's own part may only read, and a partition's expiry makes no version.
+        let has_changed = self.version != before
+            || outcome.as_ref().is_ok_and(|it| it.failed_condition.is_none())
+                && !crate::body::is_transaction(body);
+        if !has_changed {
+            return Ok(());
+        }
+        self.results.insert(deed.receipt_id(), marks, &Err(Rejection::MadeByAnother), pager)
+    }
+
     /// Whether this attempt at the request may hold keys here.
     pub(super) fn check_request(
         &mut self,

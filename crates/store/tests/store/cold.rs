@@ -199,7 +199,10 @@ impl Dice {
 
     /// One of the two IDs that a request may bear.
     fn sender(&mut self, id: RequestId) -> (RequestId, Option<Sender>) {
-        let twin = RequestId(id.0 ^ 1 << 79);
+        let twin = match id.is_private() {
+            true => RequestId(id.0 ^ 1 << 79),
+            false => RequestId(id.0 | RequestId::PRIVATE_BITS),
+        };
         let (id, other_id) = self.pick(&[(id, twin), (twin, id)]);
         (id, Some(Sender { subject: self.pick(&[1, 3]), other_id }))
     }

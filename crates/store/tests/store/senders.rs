@@ -22,8 +22,8 @@ impl Token {
     /// What the frontend makes of the one ID that these tests use.
     fn translate(self) -> (RequestId, Sender) {
         let subject = self.subject();
-        let [shared, private] =
-            [0, u128::from(subject) << 64].map(|it| RequestId::new(START_MS, it));
+        let private = RequestId::PRIVATE_BITS | u128::from(subject) << 64;
+        let [shared, private] = [0, private].map(|it| RequestId::new(START_MS, it));
         let (id, other_id) =
             if self == Server(subject) { (shared, private) } else { (private, shared) };
         (id, Sender { subject, other_id })
@@ -80,13 +80,93 @@ fn what_a_server_began_as_a_player_is_found_by_other_servers() {
 }
 
 #[test]
-fn a_player_that_is_first_and_retries_uses_up_nobodys_id() {
-    let mut replica = Replica::new();
+fn below_level_5_a_log_applies_a_players_write_again_for_another_subject() {
+    let mut replica = Replica::at(Level::FOURTH);
     let first = Player(3).pay(&mut replica);
     assert_eq!(Player(3).pay(&mut replica), first);
     for (token, version) in [(Player(5), 2), (Server(1), 3)] {
         assert_eq!(token.look_up(&mut replica), Ok(None));
         assert_eq!(token.pay(&mut replica).unwrap().version, Version(version));
+    }
+}
+
+#[test]
+fn a_players_write_is_made_by_nobody_else_under_its_id() {
+    let mut replica = Replica::at(Level::FIFTH);
+    let first = Player(3).pay(&mut replica);
+    replica.reopen();
+    for token in [Player(5), Server(1), Server(1), Player(1), Server(7)] {
+        assert_eq!(token.pay(&mut replica), Err(Rejection::MadeByAnother), "{token:?}");
+    }
+    assert_eq!(Server(1).look_up(&mut replica), Err(Rejection::MadeByAnother));
+    assert!([Player(3), Server(3)].iter().all(|it| it.pay(&mut replica) == first));
+    assert_eq!(replica.value("gold"), Some(text("25")));
+}
+
+#[test]
+fn a_player_that_is_first_uses_up_nobodys_id() {
+    let mut replica = Replica::at(Level::FIFTH);
+    Player(3).send(&mut replica, &actions_only([add("gold", 1)])).unwrap();
+    assert_eq!(Player(5).send(&mut replica, &actions_only([add("gold", 2)])).unwrap().version.0, 2);
+    assert_eq!(Server(1).look_up(&mut replica), Ok(None));
+    assert_eq!(Server(1).pay(&mut replica).unwrap().version, Version(3));
+}
+
+#[test]
+fn a_write_that_a_player_sends_before_it_can_change_anything_is_still_a_servers_to_make() {
+    let conditions = vec![Condition { key: text("debt"), test: Test::Exists }];
+    let collect = Write::Transaction(Transaction { conditions, actions: vec![delete("debt")] });
+    for early in [actions_only([add("gold", 25)]), collect] {
+        let mut replica = Replica::at(Level::FIFTH);
+        replica.act([put("gold", "no number")]);
+        Player(3).send(&mut replica, &early).ok();
+        assert_eq!(replica.act([put("gold", "0"), put("debt", "9")]).version, Version(2));
+        assert_eq!(Server(1).send(&mut replica, &early).unwrap().version, Version(3));
+    }
+}
+
+#[test]
+fn a_players_trade_is_decided_for_nobody_else_under_its_id() {
+    let mut replica = Replica::at(Level::FIFTH);
+    let mut decide = |token: Token, fingerprint, verdict| {
+        let (attempt, (id, sender)) = (replica.next_id(), token.translate());
+        let holders = vec![Party { keyspace: "local".into(), name: text("other") }];
+        let step = TradeStep::Decide(Decision { attempt, fingerprint, holders, verdict });
+        // The decider's own part changes nothing.
+        let mut body = Body::of_trade(Some(&Body::encode(&actions_only([get("gold")]))?), step);
+        body.set_sender(Some(sender));
+        replica.send(id, body).map(|it| it.failed_condition)
+    };
+    let prepared = || Verdict::Prepared(Prepared::default());
+    assert_eq!(decide(Player(9), 7, Verdict::Failed(0)), Ok(Some(0)));
+    assert_eq!(decide(Player(3), 7, prepared()), Ok(None));
+    assert_eq!(decide(Player(5), 7, prepared()), Err(Rejection::MadeByAnother));
+    assert_eq!(decide(Player(5), 8, prepared()), Ok(None));
+    assert_eq!(decide(Server(1), 7, Verdict::Failed(0)), Err(Rejection::MadeByAnother));
+}
+
+/// Every order of five attempts by three subjects.
+#[test]
+fn one_write_under_one_id_applies_once_whoever_sends_it() {
+    let tokens = [Server(1), Player(1), Server(3), Player(3), Server(5), Player(5)];
+    for order in 0..6_usize.pow(5) {
+        let attempts = [0, 1, 2, 3, 4].map(|at| tokens[order / 6_usize.pow(at) % 6]);
+        let mut replica = Replica::at(Level::FIFTH);
+        let first = attempts[0].pay(&mut replica);
+        for (at, token) in attempts.into_iter().enumerate().skip(1) {
+            if order % 7 == at {
+                replica.reopen();
+            }
+            let outcome = token.pay(&mut replica);
+            let is_owed = token.subject() == attempts[0].subject()
+                || matches!((attempts[0], token), (Server(_), Server(_)));
+            let was_server = attempts[..=at].contains(&Server(token.subject()));
+            let is_right = match outcome {
+                Err(Rejection::MadeByAnother) => !is_owed,
+                outcome => outcome == first && (is_owed || was_server),
+            };
+            assert!(is_right && replica.state.version() == Version(1), "{at} of {attempts:?}");
+        }
     }
 }
 
@@ -108,7 +188,7 @@ fn a_result_that_does_not_fit_the_budget_twice_still_applies_once() {
     }
 }
 
-/// Every order of five attempts by three subjects. An attempt may apply only if no earlier one was a
+/// The same below level 5, whose logs are still replayed. An attempt may apply only if no earlier one was a
 /// server's or its own subject's, or if it is a server's and all earlier ones were other subjects' as players.
 #[test]
 fn only_a_write_that_no_earlier_attempt_can_stand_for_is_applied() {

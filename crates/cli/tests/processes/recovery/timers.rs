@@ -176,9 +176,9 @@ async fn players_that_send_one_request_id_get_a_timer_each_and_a_retry_with_any_
     let player = async |who| client(format!("{who} --partition guild --partition bank")).await;
     let (ada, bob, server) = (player("ada").await, player("bob").await, client("ada".into()).await);
     let (write_id, trade_id) = (RequestId::generate(), RequestId::generate());
-    for client in [&ada, &bob, &ada, &server] {
+    for (client, item) in [(&ada, "sword"), (&bob, "axe"), (&ada, "sword"), (&server, "sword")] {
         let [guild, bank] = ["guild", "bank"].map(|it| client.partition("local", it));
-        let set = || craft("sword", Duration::ZERO);
+        let set = || craft(item, Duration::ZERO);
         assert!(guild.transact(set()).request_id(write_id).await.unwrap().applied);
         let trade = client.trade([(&guild, set()), (&bank, set())]);
         assert!(trade.request_id(trade_id).await.unwrap().applied);
