@@ -13,6 +13,8 @@ use serde::{Deserialize, Serialize};
 /// TLS libraries pass over a block with a label that they do not know. A new form needs a new label.
 const BEGIN: &str = "-----BEGIN EDGEWARD SUCCESSORS-----";
 const END: &str = "-----END EDGEWARD SUCCESSORS-----";
+const BEGIN_FORMER: &str = "-----BEGIN EDGEWARD FORMER-----";
+const END_FORMER: &str = "-----END EDGEWARD FORMER-----";
 const BYTES_PER_LINE: usize = 48;
 
 pub(crate) type Key = [u8; 32];
@@ -40,17 +42,35 @@ pub(crate) struct Sealed {
 impl Successors {
     /// `None` for a certificate that was issued without any.
     pub(crate) fn of(pem: &str) -> Option<Self> {
-        let (block, _) = pem.split_once(BEGIN)?.1.split_once(END)?;
-        postcard::from_bytes(&STANDARD.decode(String::from_iter(block.split_whitespace())).ok()?)
-            .ok()
+        postcard::from_bytes(&read_block(pem, (BEGIN, END))?).ok()
     }
 
     /// A node's file.
     pub(crate) fn after(&self, certificate: &str) -> String {
         let bytes = postcard::to_stdvec(self).expect("writing to memory cannot fail");
-        let lines = bytes.chunks(BYTES_PER_LINE).map(|it| STANDARD.encode(it) + "\n");
-        format!("{certificate}{BEGIN}\n{}{END}\n", String::from_iter(lines))
+        format!("{certificate}{}", block(&bytes, (BEGIN, END)))
     }
+}
+
+/// A node's file that keeps the `former` one, so that a renewal can be undone.
+pub(crate) fn keeping_former(pem: &str, former: &str) -> String {
+    let former = former.split_once(BEGIN_FORMER).map_or(former, |it| it.0);
+    format!("{pem}{}", block(former.as_bytes(), (BEGIN_FORMER, END_FORMER)))
+}
+
+/// The file that this one keeps, if any.
+pub(crate) fn former(pem: &str) -> Option<String> {
+    String::from_utf8(read_block(pem, (BEGIN_FORMER, END_FORMER))?).ok()
+}
+
+fn block(bytes: &[u8], (begin, end): (&str, &str)) -> String {
+    let lines = bytes.chunks(BYTES_PER_LINE).map(|it| STANDARD.encode(it) + "\n");
+    format!("{begin}\n{}{end}\n", String::from_iter(lines))
+}
+
+fn read_block(pem: &str, (begin, end): (&str, &str)) -> Option<Vec<u8>> {
+    let (block, _) = pem.split_once(begin)?.1.split_once(end)?;
+    STANDARD.decode(String::from_iter(block.split_whitespace())).ok()
 }
 
 impl Sealed {

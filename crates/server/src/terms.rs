@@ -10,10 +10,10 @@ use time::{Duration, OffsetDateTime};
 use crate::SecretsError;
 use crate::certificates::blame;
 
-/// The dates of one certificate. They are judged by the host's clock, as TLS judges them.
+/// The dates of one certificate. Warnings go by the host's clock.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Term {
-    begins: OffsetDateTime,
+    pub(crate) begins: OffsetDateTime,
     pub(crate) ends: OffsetDateTime,
 }
 

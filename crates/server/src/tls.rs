@@ -5,6 +5,7 @@ use std::sync::{Arc, Mutex};
 
 use edgeward_node::WIRE_VERSION;
 use edgeward_topology::NodeId;
+use rustls::client::WebPkiServerVerifier;
 use rustls::crypto::CryptoProvider;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
@@ -12,9 +13,11 @@ use rustls::server::danger::ClientCertVerifier;
 use rustls::server::{ClientHello, WebPkiClientVerifier};
 use rustls::sign::CertifiedKey;
 use rustls::{ClientConfig, NamedGroup, RootCertStore, ServerConfig};
+use time::OffsetDateTime;
 use tokio::sync::watch;
 
 use crate::certificates::{blame, certificates, has_name, provider, x25519_provider};
+use crate::peer_dates::{Calendar, Dated};
 use crate::public_certificate::{PublicCertificate, Resolver};
 use crate::secrets::{node_name, read};
 use crate::successors::Successors;
@@ -32,6 +35,7 @@ pub(crate) struct Tls {
     cluster: u64,
     me: NodeId,
     public: Option<PublicCertificate>,
+    calendar: Calendar,
     current: watch::Sender<Arc<Identity>>,
     /// Held from reading the files to using them, so that a reload cannot undo a renewal.
     changing: Arc<Mutex<()>>,
@@ -59,14 +63,15 @@ impl Tls {
         me: NodeId,
         public: Option<PublicCertificate>,
     ) -> Result<Self, SecretsError> {
-        let identity =
-            Identity::new(secrets, cluster, me, read_texts(secrets, me)?, public.clone())?;
+        let (texts, calendar) = (read_texts(secrets, me)?, Calendar::default());
+        let identity = Identity::new(secrets, (cluster, me), texts, public.clone(), &calendar)?;
         let current = watch::Sender::new(Arc::new(identity));
         Ok(Self {
             secrets: secrets.clone(),
             cluster,
             me,
             public,
+            calendar,
             current,
             changing: Arc::default(),
         })
@@ -79,13 +84,11 @@ impl Tls {
         if texts == self.current().texts {
             return Ok(false);
         }
-        let identity =
-            Identity::new(&self.secrets, self.cluster, self.me, texts, self.public.clone())?;
-        self.current.send_replace(Arc::new(identity));
+        self.current.send_replace(Arc::new(self.replacement(texts)?));
         Ok(true)
     }
 
-    /// Saves and uses a certificate, if the node could start with it and it outlasts the present one.
+    /// Saves and uses a certificate, if it is valid now, and it outlasts the present one or that has yet to begin.
     /// So whoever offers one can do no harm, not even with an old one of this node's.
     pub(crate) fn install(&self, pem: &str) -> Result<(), SecretsError> {
         let _alone = self.changing.lock().expect("no holder panics");
@@ -95,13 +98,37 @@ impl Tls {
             return Err(blame(&path)("it holds several certificates"));
         }
         let texts = [read(&secrets.ca_path())?, pem.into(), read(&secrets.key_path(self.me))?];
-        let identity = Identity::new(secrets, self.cluster, self.me, texts, self.public.clone())?;
-        if identity.own.ends <= current.own.ends && identity.texts != current.texts {
+        let identity = self.replacement(texts)?;
+        let is_no_gain = identity.own.ends <= current.own.ends && self.has_begun(current.own);
+        if is_no_gain && identity.texts != current.texts {
             return Err(blame(&path)("it ends no later than the one in use"));
         }
         secrets.save_certificate(self.me, pem)?;
         self.current.send_replace(Arc::new(identity));
         Ok(())
+    }
+
+    /// Clients would refuse one that has yet to begin, so that replaces none.
+    fn replacement(&self, texts: Texts) -> Result<Identity, SecretsError> {
+        let Self { secrets, cluster, me, public, calendar, .. } = self;
+        let identity = Identity::new(secrets, (*cluster, *me), texts, public.clone(), calendar)?;
+        match self.has_begun(identity.own) {
+            true => Ok(identity),
+            false => Err(blame(&secrets.certificate_path(*me))("it has yet to begin")),
+        }
+    }
+
+    pub(crate) fn has_begun(&self, term: Term) -> bool {
+        term.begins <= OffsetDateTime::UNIX_EPOCH + self.calendar.since_1970()
+    }
+
+    pub(crate) fn calendar(&self) -> &Calendar {
+        &self.calendar
+    }
+
+    /// The file of the certificate in use.
+    pub(crate) fn pem(&self) -> String {
+        self.current().texts[1].clone()
     }
 
     /// Those that came with the certificate in use.
@@ -181,20 +208,23 @@ impl Identity {
 
     fn new(
         secrets: &Secrets,
-        cluster: u64,
-        me: NodeId,
+        (cluster, me): (u64, NodeId),
         texts: Texts,
         public: Option<PublicCertificate>,
+        calendar: &Calendar,
     ) -> Result<Self, SecretsError> {
         let (ca_path, path) = (secrets.ca_path(), secrets.certificate_path(me));
         let authorities = certificates(&texts[0], &ca_path)?;
         let (roots, verifier) = trust(&authorities, &ca_path)?;
-        let (provider, now) = (provider(), UnixTime::now());
+        let provider = provider();
+        let of_servers = WebPkiServerVerifier::builder_with_provider(roots, provider.clone());
+        let of_servers = Dated::new(of_servers.build().map_err(blame(&ca_path))?, calendar);
         let key = PrivateKeyDer::from_pem_slice(texts[2].as_bytes())
             .map_err(|_| blame(&secrets.key_path(me))("it holds no private key"))?;
 
         // What every peer would refuse is better refused here, with the file's name.
         let chain = certificates(&texts[1], &path)?;
+        let now = calendar.time_for(&chain[0], &chain[1..]);
         verifier.verify_client_cert(&chain[0], &chain[1..], now).map_err(blame(&path))?;
         if !names_node(&chain[0], cluster, me) {
             return Err(blame(&path)(format!(
@@ -209,11 +239,12 @@ impl Identity {
             let only_new = [&rustls::version::TLS13];
             let mut dialling = ClientConfig::builder_with_provider(provider.clone())
                 .with_protocol_versions(&only_new)?
-                .with_root_certificates(roots)
+                .dangerous()
+                .with_custom_certificate_verifier(of_servers)
                 .with_client_auth_cert(chain.clone(), key.clone_key())?;
             let mut accepting = ServerConfig::builder_with_provider(x25519_provider())
                 .with_protocol_versions(&only_new)?
-                .with_client_cert_verifier(verifier)
+                .with_client_cert_verifier(Dated::new(verifier, calendar))
                 .with_single_cert(chain.clone(), key.clone_key())?;
             let own = CertifiedKey::from_der(chain, key, &provider)?;
             let resolver = Arc::new(Resolver::new(own, public));
@@ -274,6 +305,50 @@ mod tests {
 
     use super::*;
     use crate::NodeKey;
+
+    async fn shake_hands(dialler: &Tls, acceptor: &Tls) -> bool {
+        let name = server_name(acceptor.cluster, acceptor.me);
+        let dialler = TlsConnector::from(dialler.current().dialling_peers.clone());
+        let acceptor = TlsAcceptor::from(acceptor.current().accepting_peers.clone());
+        let (near, far) = tokio::io::duplex(1 << 16);
+        tokio::try_join!(dialler.connect(name, near), acceptor.accept(far)).is_ok()
+    }
+
+    #[tokio::test]
+    async fn one_wrong_time_keeps_no_node_out_but_two_that_agree_end_a_certificate() {
+        let addresses = |_| ("host:1".to_owned(), "host:2".to_owned());
+        let topology = Topology::new(TopologyFile::grid([1, 1, 2], |_, _| 0, addresses)).unwrap();
+        let (folder, nodes) = (tempfile::tempdir().unwrap(), [NodeId(0), NodeId(1)]);
+        let secrets = Secrets::new(folder.path().join("secrets"));
+        secrets.create("test").unwrap();
+        let in_days = |days| OffsetDateTime::now_utc() + time::Duration::days(days);
+        let dated = |node, days| {
+            secrets
+                .authority()
+                .unwrap()
+                .as_of(in_days(days).into())
+                .renew(&topology, node, 365)
+                .unwrap()
+        };
+        let [one, other] = nodes.map(|node| {
+            secrets.issue(&topology, node, 365).unwrap();
+            secrets.save_certificate(node, &dated(node, 30)).unwrap();
+            Tls::load(&secrets, topology.cluster_id(), node, None).unwrap()
+        });
+        assert!(shake_hands(&one, &other).await);
+        assert!(one.install(&dated(nodes[0], 60)).is_err(), "it has yet to begin");
+        one.install(&dated(nodes[0], 0)).expect("it ends sooner, but has begun");
+
+        let set =
+            |tls: &Tls, days| tls.calendar().set(in_days(days).unix_timestamp() as u64 * 1000);
+        set(&one, 400);
+        assert!(shake_hands(&one, &other).await && shake_hands(&other, &one).await);
+        set(&one, -100);
+        one.install(&dated(nodes[0], -400)).unwrap();
+        assert!(!shake_hands(&one, &other).await && !shake_hands(&other, &one).await);
+        set(&other, -100);
+        assert!(shake_hands(&one, &other).await && shake_hands(&other, &one).await);
+    }
 
     /// Earlier builds made P-384 authorities. One that replaces such an authority has the same name.
     #[tokio::test]

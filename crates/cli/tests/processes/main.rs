@@ -32,6 +32,7 @@ mod public;
 mod recovery;
 mod refusals;
 mod released;
+mod renewal_clocks;
 mod scrub;
 mod sdk;
 mod seals;

@@ -1,11 +1,13 @@
 //! Renews this node's certificate: with a [successor](crate::successors) when one is due, or with what
 //! `edgeward cluster renew` brings. It also opens other nodes' successors.
+//!
+//! **The rule: a renewal goes by the cluster's time, and one that goes by a time which is not agreed can be undone.**
+//! To wait for an agreed time would let certificates run out.
 
 use std::time::Duration;
 
 use edgeward_api::{self as api, Error, Reason};
 use edgeward_topology::Node;
-use time::OffsetDateTime;
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep, timeout};
 use tokio_rustls::TlsConnector;
@@ -13,13 +15,14 @@ use tokio_rustls::TlsConnector;
 use super::catalog::newest_catalog;
 use crate::frontend::caller::{Caller, Identity};
 use crate::frontend::other_nodes::OtherNodes;
-use crate::successors::opening_key;
+use crate::successors::{Sealed, Successors, former, keeping_former, opening_key};
 use crate::tasks::rethrow;
 use crate::tls::{Tls, server_name};
 use crate::{NodeHandle, SecretsError};
 
 const MAX_PEM_BYTES: usize = 128 << 10;
 const PATIENCE: Duration = Duration::from_secs(10);
+const TICK: Duration = Duration::from_secs(1);
 const LONGEST_PAUSE: Duration = Duration::from_secs(3600);
 
 pub(super) async fn install(
@@ -42,30 +45,75 @@ pub(super) async fn install(
 }
 
 async fn save(handle: NodeHandle, tls: Tls, pem: String) -> Result<(), SecretsError> {
+    tls.calendar().set(handle.unix_ms());
     let install = move || tls.install(&pem).map(|()| handle.publish_terms(|| tls.terms()));
     rethrow(spawn_blocking(install).await)
 }
 
-/// It looks often at first, since a node that has been down for long may have little time left.
+/// It asks openers often at first, since a node that has been down for long may have little time left.
 pub(crate) async fn renew_when_due(handle: NodeHandle, tls: Tls) {
-    let others = OtherNodes::new(handle.clone(), Some(tls.clone()));
-    let mut pause = Duration::from_secs(1);
-    loop {
-        sleep(pause).await;
-        pause = LONGEST_PAUSE.min(pause + pause / 4);
-        let Some(pem) = open_own(&others, &tls).await else { continue };
-        match save(handle.clone(), tls.clone(), pem).await {
-            Ok(()) => tracing::info!("renewed the node's own certificate"),
-            Err(error) => tracing::warn!(%error, "cannot renew the node's own certificate"),
+    let keep_calendar = async {
+        loop {
+            tls.calendar().set(handle.unix_ms());
+            sleep(TICK).await;
         }
+    };
+    let others = OtherNodes::new(handle.clone(), Some(tls.clone()));
+    let renew = async {
+        let (mut pause, mut next_try) = (TICK, Instant::now());
+        loop {
+            sleep(TICK).await;
+            if !is_wanted(&handle, &tls) {
+                (pause, next_try) = (TICK, Instant::now());
+            } else if next_try <= Instant::now() {
+                replace_own(&handle, &others, &tls).await;
+                pause = LONGEST_PAUSE.min(pause + pause / 4);
+                next_try = Instant::now() + pause;
+            }
+        }
+    };
+    tokio::join!(keep_calendar, renew);
+}
+
+fn is_wanted(handle: &NodeHandle, tls: &Tls) -> bool {
+    !tls.has_begun(tls.terms().own)
+        || tls.successors().is_some_and(|it| due_successor(&it, handle, tls).is_some())
+}
+
+fn due_successor<'a>(all: &'a Successors, handle: &NodeHandle, tls: &Tls) -> Option<&'a Sealed> {
+    let (own, now) = (tls.terms().own, (handle.unix_ms() / 1000).cast_signed());
+    let next = all.sealed.iter().rfind(|it| it.due <= now);
+    next.filter(|it| it.ends > own.ends.unix_timestamp() || !tls.has_begun(own))
+}
+
+async fn replace_own(handle: &NodeHandle, others: &OtherNodes, tls: &Tls) {
+    let (own, present) = (tls.terms().own, tls.pem());
+    if let Some(pem) = former(&present).filter(|_| !tls.has_begun(own))
+        && save(handle.clone(), tls.clone(), pem).await.is_ok()
+    {
+        return tracing::warn!("went back to the former certificate, since the time went back");
+    }
+    let is_sure = handle.has_agreed_time();
+    let Some(mut pem) = open_own(handle, others, tls).await else { return };
+    if !is_sure {
+        let has_surely_begun = handle
+            .reached_ms()
+            .is_some_and(|it| own.begins.unix_timestamp() <= (it / 1000).cast_signed());
+        pem = keeping_former(
+            &pem,
+            &former(&present).filter(|_| !has_surely_begun).unwrap_or(present),
+        );
+    }
+    match save(handle.clone(), tls.clone(), pem).await {
+        Ok(()) => tracing::info!("renewed the node's own certificate"),
+        Err(error) => tracing::warn!(%error, "cannot renew the node's own certificate"),
     }
 }
 
 /// The node's next file, if a successor is due and some opener opens it.
-async fn open_own(others: &OtherNodes, tls: &Tls) -> Option<String> {
-    let (successors, now) = (tls.successors()?, OffsetDateTime::now_utc().unix_timestamp());
-    let next = successors.sealed.iter().rfind(|it| it.due <= now);
-    let next = next.filter(|it| it.ends > tls.terms().own.ends.unix_timestamp())?;
+async fn open_own(handle: &NodeHandle, others: &OtherNodes, tls: &Tls) -> Option<String> {
+    let successors = tls.successors()?;
+    let next = due_successor(&successors, handle, tls)?;
     for opener in &successors.openers {
         let key = others.opening_key(*opener, next.due, 2 * PATIENCE).await;
         if let Some(certificate) = key.and_then(|key| next.open(&key)) {
@@ -86,7 +134,7 @@ pub(super) async fn open_successor(
     let tls = tls.ok_or_else(|| refuse("only a node may ask this"))?;
     let own = tls.successors().ok_or_else(|| refuse("this node is no opener"))?;
     let due = (request.due_at_ms / 1000).cast_signed();
-    if due > OffsetDateTime::now_utc().unix_timestamp() {
+    if request.due_at_ms > caller.handle.unix_ms() {
         return Err(refuse("it is not yet due"));
     }
     // This node's own catalog would not do: it may have been removed with the caller, and never have heard.
