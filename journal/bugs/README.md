@@ -197,6 +197,10 @@ Tokens that had ended, and clients that could stop a node.
 
 ## Recovery
 
+- [A restore in place kept a pin that the backup lacked](a-pin-that-outlasted-a-restore.md)
+- [An old schedule's complete backups were refused when they were needed](a-backup-that-named-no-edition.md)
+- [A schedule deleted another's backups](a-schedule-that-pruned-another.md)
+- [`lost restore` made a live zone drop the unread changes of outlived matches](an-outlived-match-left-its-registry.md)
 - [An erasure waited for a restore that nothing makes](an-erasure-that-waited-for-a-restore.md)
 - [A restore that stopped while sealing refused clients until somebody noticed](a-restore-that-stopped-while-sealing.md)
 - [A write applied twice across a whole restore](an-id-that-was-ahead-of-a-restore.md)
@@ -260,6 +264,8 @@ Backups, restores, imports and lost zones.
 
 ## Hangs
 
+- [Nodes with slow clocks could not start on a fresh certificate](a-slow-clock-that-stopped-a-start.md)
+- [Clocks that were ahead for seconds locked every client out for months](certificates-renewed-by-a-wrong-clock.md)
 - [A founder that died at once stopped the other two](a-founder-that-dies-at-once.md).
 Calls that did not end, and watches that stopped.
 

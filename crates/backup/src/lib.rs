@@ -93,7 +93,7 @@ pub use rewind::{Rewind, Undone};
 pub use roll::{Rolled, roll};
 pub use salvage::salvage;
 pub use saved::{Holdings, Saved};
-pub use schedule::Series;
+pub use schedule::{Series, Terms};
 pub use sites::Unpinned;
 pub use survey::{Loss, Survey, survey, survey_again};
 pub use take::take;

@@ -235,7 +235,28 @@ impl<'a> Loader<'a> {
         self.send(&RestorePartitionRequest { unsettled, ..self.first_part(image) }).await
     }
 
+    /// A partition that is overwritten keeps no pin but its image's. This comes before the first part, so that a
+    /// run that is cut short cannot leave the pin, and a later run cannot undo a later one.
+    async fn drop_other_pin(&self, image: &Image) -> Result<(), Error> {
+        if !matches!(self.probe(image).await?.outcome(), Outcome::Overtaken | Outcome::Loaded) {
+            return Ok(());
+        }
+        let partition = self.admin.client.partition(self.keyspace, image.name.clone());
+        match partition.locate().await {
+            Ok(it) if it.pinned.is_some() && it.pinned != image.pinned => {
+                partition.unpin().await.map(drop)
+            }
+            Err(error) if !matches!(error.reason(), Reason::NoSuchPartition | Reason::Finished) => {
+                Err(error)
+            }
+            _ => Ok(()),
+        }
+    }
+
     pub(crate) async fn load(&self, image: &Image) -> Result<Outcome, Error> {
+        if self.replaces == Replaces::Anything {
+            self.drop_other_pin(image).await?;
+        }
         let closing = (image.has_trades() || self.closes_first).then_some(&[][..]).into_iter();
         let (mut part, mut chunks) =
             (self.first_part(image), closing.chain(divide(&image.keys)).peekable());

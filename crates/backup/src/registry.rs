@@ -3,6 +3,9 @@
 //! A name that its registry lacks has finished, so a backup of the registry will not do: it lacks names
 //! that live on, and lists some that have ended. The registry is made anew from the records of the
 //! surviving nodes and the directory's epitaphs, and from the backups for the names that neither has.
+//!
+//! **The rule: a name whose members can go on keeps its entry,** whether or not it is led, has ended, or is over.
+//! They retire it themselves, once its results and changes have been kept for long enough.
 
 use std::collections::BTreeSet;
 
@@ -22,7 +25,7 @@ pub(crate) struct Plan {
     pub(crate) lost: Vec<(Bytes, Copies)>,
 }
 
-/// Changes nothing. Names whose lifetime is over by `agreed_ms` are left out, unless they are led.
+/// Changes nothing. Names whose lifetime is over by `agreed_ms` are left out, unless they can go on.
 pub(crate) async fn plan(
     admin: &Admin,
     inquiry: &Inquiry,
@@ -38,9 +41,6 @@ pub(crate) async fn plan(
     let (mut plan, none) = (Plan::default(), Evidence::default());
     for partition in names {
         let evidence = findings.partitions.get(&partition).unwrap_or(&none);
-        if is_over(&partition, agreed_ms) && !evidence.is_led {
-            continue;
-        }
         let saved = holdings.get(&partition).map_or(0, |saved| saved.generation);
         let generation = evidence.generation().max(saved);
         // A directory tombstone counts too. It shows that the match finished after its backup.
@@ -50,9 +50,11 @@ pub(crate) async fn plan(
                 && !inquiry.is_lost(&findings, &partition, None)
         });
         let copies = inquiry.copies(&findings, (&partition, generation), None);
-        // Members that can go on retire it themselves, once its results and changes have been kept for long enough.
         let goes_on = record.is_some_and(|it| !it.members.is_empty())
             && !inquiry.is_lost_anywhere(&findings, &partition);
+        if is_over(&partition, agreed_ms) && !evidence.is_led && !goes_on {
+            continue;
+        }
         let epitaph = epitaphs.last_word((&partition, generation), &copies, holdings);
         let epitaph = epitaph.filter(|it| !goes_on || rank(it.floor).0 > generation + 1);
         let entry = match epitaph.or(record) {

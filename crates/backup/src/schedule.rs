@@ -1,13 +1,14 @@
 //! One keyspace's scheduled backups, and their retention.
 //!
 //! The folder of backups is the only state, so a schedule that is restarted carries on where it was.
-//! Retention deletes only backups that a schedule of this very cluster made, and only those that are
-//! older than the complete ones which it keeps. The cluster's ID is in each folder's name, because a
-//! backup that is unfinished, or half deleted, has no manifest.
+//! Retention deletes only backups that were made on the same terms for this very cluster, and only those
+//! that are older than the complete ones which it keeps. The terms and the cluster's ID are in each
+//! folder's name, because a backup that is unfinished, or half deleted, has no manifest.
 //!
 //! **The rule: a cut counts, and is deleted, only as a whole.** An item that was travelling is in two of its backups.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use anyhow::{Result, ensure};
 
@@ -21,23 +22,42 @@ pub struct Series<'a> {
     root: &'a Place,
     keyspace: &'a str,
     cluster_id: &'a str,
+    terms: Terms,
     /// Oldest first, each with its manifest unless it was never finished.
     members: Vec<(Place, Option<Backup>)>,
 }
 
+/// What tells one schedule from another. Two with the same terms would delete the same backups, so they share them.
+#[derive(Clone, Copy)]
+pub struct Terms {
+    /// From the start of one backup to the start of the next.
+    pub every: Duration,
+    /// How many complete cuts stay.
+    pub keep: usize,
+}
+
+impl Terms {
+    /// Ends the name of each backup that is taken on these terms.
+    fn suffix(self, cluster_id: &str) -> String {
+        let every = humantime::format_duration(self.every).to_string().replace(' ', "");
+        format!("-{every}-x{}-{cluster_id}-scheduled", self.keep)
+    }
+}
+
 impl<'a> Series<'a> {
-    /// Leaves out another cluster's backups, those whose manifests cannot be read, and those that a
+    /// Leaves out other schedules' backups, those whose manifests cannot be read, and those that a
     /// wrong clock dated in the future, which would pass for the newest until that time came.
     pub async fn open(
         root: &'a Place,
         (cluster_id, keyspace): (&'a str, &'a str),
+        terms: Terms,
         now_ms: u64,
     ) -> Result<Self> {
         ensure!(
             !keyspace.contains('@'),
             "a schedule follows a keyspace, and {keyspace} is an edition"
         );
-        let suffix = suffix(cluster_id);
+        let suffix = terms.suffix(cluster_id);
         let is_member = |it: &Place| stamp_in(it.file_name(), keyspace, &suffix).is_some();
         let mut members = Vec::new();
         for place in root.children().await?.into_iter().filter(is_member) {
@@ -48,7 +68,7 @@ impl<'a> Series<'a> {
                 Err(_) => {}
             }
         }
-        Ok(Self { root, keyspace, cluster_id, members })
+        Ok(Self { root, keyspace, cluster_id, terms, members })
     }
 
     /// When the newest backup began, in milliseconds since 1970, even if it is partial.
@@ -81,7 +101,7 @@ impl<'a> Series<'a> {
         for (manifest, series) in manifests.iter_mut().zip(&*all) {
             let is_ours = manifest.cluster_id.as_deref() == Some(series.cluster_id);
             ensure!(is_ours, "the cluster does not confirm its ID");
-            manifest.name += &suffix(series.cluster_id);
+            manifest.name += &series.terms.suffix(series.cluster_id);
         }
         for backup in take_verified(admin, manifests, root, partial).await? {
             let series = all.iter_mut().find(|it| it.keyspace == backup.manifest.keyspace);
@@ -94,7 +114,8 @@ impl<'a> Series<'a> {
     }
 
     /// Deletes whatever is older than the newest `keep` complete cuts of all these series, and returns its places.
-    pub async fn prune(all: &[Self], keep: usize) -> Result<Vec<Place>> {
+    pub async fn prune(all: &[Self]) -> Result<Vec<Place>> {
+        let keep = all[0].terms.keep;
         assert!(keep > 0, "the newest complete backup is always kept");
         let old: Vec<_> = all.iter().flat_map(|it| it.older_than(keep, all)).collect();
         let children = all[0].root.children().await?;
@@ -128,18 +149,49 @@ impl<'a> Series<'a> {
     }
 }
 
-/// Ends the name of each of a cluster's scheduled backups.
-fn suffix(cluster_id: &str) -> String {
-    format!("-{cluster_id}-scheduled")
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
     use crate::format::{FORMAT, Writer};
     use crate::take::finish_if_sound;
 
-    const SUFFIX: &str = "-ours-scheduled";
+    const SUFFIX: &str = "-1h-x2-ours-scheduled";
+    const TERMS: Terms = Terms { every: Duration::from_secs(3600), keep: 2 };
+
+    fn keeping(keep: usize, series: Series<'_>) -> Series<'_> {
+        Series { terms: Terms { keep, ..TERMS }, ..series }
+    }
+
+    #[tokio::test]
+    async fn schedules_with_other_terms_neither_count_nor_delete_each_others_backups() -> Result<()>
+    {
+        let folder = tempfile::tempdir()?;
+        let root = Place::open(&folder.path().to_string_lossy())?;
+        let all = [Terms { every: 24 * TERMS.every, ..TERMS }, Terms { keep: 30, ..TERMS }, TERMS];
+        let suffixes =
+            ["-ours-scheduled".into()].into_iter().chain(all.map(|it| it.suffix("ours")));
+        for (month, suffix) in (1..).zip(suffixes) {
+            for day in 1..=3 {
+                let name = format!("local-20270{month}0{day}T000000Z-00000000{suffix}");
+                let (cluster_id, started_ms) = (Some("ours".into()), 10 * month + day);
+                let manifest = Manifest {
+                    format: FORMAT,
+                    name,
+                    cluster_id,
+                    started_ms,
+                    ..Manifest::default()
+                };
+                Writer::new(&root, manifest).finish().await?;
+            }
+        }
+        for (terms, expected) in all.into_iter().zip([(23, 1), (33, 0), (43, 1)]) {
+            let series = Series::open(&root, ("ours", "local"), terms, 100).await?;
+            let newest_ms = series.newest_ms().unwrap();
+            assert_eq!((newest_ms, Series::prune(&[series]).await?.len()), expected);
+        }
+        assert_eq!(root.children().await?.len(), 10);
+        Ok(())
+    }
 
     #[tokio::test]
     async fn a_backup_that_does_not_read_back_never_counts_though_it_stays() -> Result<()> {
@@ -157,7 +209,7 @@ mod tests {
                 std::fs::write(its.join("segment-000000"), "spoiled")?;
             }
             assert_eq!(finish_if_sound(&[backup]).await.is_ok(), is_sound);
-            let series = Series::open(&root, ("ours", "local"), 100).await?;
+            let series = Series::open(&root, ("ours", "local"), TERMS, 100).await?;
             assert_eq!(series.newest_complete_ms().is_some(), is_sound);
         }
         Ok(())
@@ -193,17 +245,17 @@ mod tests {
             };
             Writer::new(&root, manifest).finish().await?;
         }
-        for suffix in [SUFFIX, "-theirs-scheduled", "-scheduled"] {
+        for suffix in [SUFFIX, "-1h-x2-theirs-scheduled", "-scheduled"] {
             root.child(&name("local", 2, suffix))
                 .write("segment-000000", "unfinished".into())
                 .await?;
         }
 
-        let series = Series::open(&root, ("ours", "local"), 100).await?;
+        let series = Series::open(&root, ("ours", "local"), TERMS, 100).await?;
         assert_eq!((series.newest_complete_ms(), series.newest_ms()), (Some(5), Some(7)));
-        let all = [series];
-        assert!(Series::prune(&all, 4).await?.is_empty());
-        let deleted = Series::prune(&all, 2).await?;
+        let all = [keeping(4, series)];
+        assert!(Series::prune(&all).await?.is_empty());
+        let deleted = Series::prune(&all.map(|it| keeping(2, it))).await?;
         assert!(
             deleted.iter().map(Place::file_name).eq([2, 3].map(|it| name("local", it, SUFFIX)))
         );
@@ -229,9 +281,9 @@ mod tests {
                     ..Manifest::default()
                 };
                 Writer::new(&root, manifest).finish().await?;
-                all.push(Series::open(&root, ("ours", keyspace), 100).await?);
+                all.push(keeping(1, Series::open(&root, ("ours", keyspace), TERMS, 100).await?));
             }
-            let deleted = Series::prune(&all, 1).await?;
+            let deleted = Series::prune(&all).await?;
             anyhow::Ok(Vec::from_iter(deleted.iter().map(|it| it.file_name().to_owned())))
         };
         assert!(step(1, &["a", "b"], "").await?.is_empty());

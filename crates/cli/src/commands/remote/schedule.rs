@@ -10,7 +10,7 @@ use anyhow::{Context, Result};
 use axum::Router;
 use axum::http::header::CONTENT_TYPE;
 use axum::routing::get;
-use edgeward_backup::{Backup, Place, Series};
+use edgeward_backup::{Backup, Place, Series, Terms};
 use futures_util::future::join_all;
 use prometheus_client::encoding::text::encode;
 use prometheus_client::metrics::counter::Counter;
@@ -99,8 +99,9 @@ impl Schedule {
         let (cluster_id, mut all) = (admin.cluster_id(&group[0].keyspace).await?, Vec::new());
         let (asked_ms, asked_at) = (admin.now_ms(&group[0].keyspace).await?, Instant::now());
         let now_ms = || asked_ms + asked_at.elapsed().as_millis() as u64;
+        let terms = Terms { every: self.every, keep: self.keep.into() };
         for job in group {
-            all.push(Series::open(root, (&cluster_id, &job.keyspace), now_ms()).await?);
+            all.push(Series::open(root, (&cluster_id, &job.keyspace), terms, now_ms()).await?);
         }
         let note =
             |all: &[Series]| group.iter().zip(all).for_each(|(job, series)| job.note(series));
@@ -119,7 +120,7 @@ impl Schedule {
             }
             note(&all);
             if !is_apart {
-                let pruned = Series::prune(&all, self.keep.into()).await?;
+                let pruned = Series::prune(&all).await?;
                 pruned.iter().for_each(|place| eprintln!("Deleted {place}"));
             }
         }

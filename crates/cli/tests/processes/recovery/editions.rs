@@ -7,7 +7,8 @@ use edgeward_backup::{Admin, Editions, Pace, Publication, Stage, is_unused};
 use edgeward_client::api::advance_editions_request::Step;
 use edgeward_client::api::restore_partition_request::{Guard, Replaces};
 use edgeward_client::api::{
-    AdvanceEditionsRequest, Item, Keyspace, RestorePartitionRequest, SealPartitionsRequest,
+    AdvanceEditionsRequest, ExportChangesRequest, Item, Keyspace, RestorePartitionRequest,
+    SealPartitionsRequest,
 };
 use edgeward_client::{Client, Error, Fate, Reason, RequestId, Transaction};
 use edgeward_topology::NodeId;
@@ -291,4 +292,21 @@ async fn a_node_that_is_frozen_across_a_publication_serves_nothing_of_the_old_ed
 
 fn site_of(cluster: &TestCluster, node: NodeId) -> String {
     cluster.topology().site(cluster.topology().node(node).unwrap().site).name.clone()
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_backup_that_names_no_edition_is_refused_unless_the_first_is_published() {
+    let cluster = TestCluster::running(1, &[]);
+    cluster.run("put local/ada gold 1");
+    let client = cluster.client().await;
+    let (keyspace, partition) = ("local".into(), "ada".into());
+    let request = ExportChangesRequest { keyspace, partition, keep_ms: 1, ..Default::default() };
+    let ask = async || client.cluster(Some(0)).await.unwrap().export_changes(request.clone()).await;
+    ask().await.unwrap();
+    cluster.run(&format!("restore {} --overwrite --delete-others", cluster.back_up("local", "")));
+    let refused = async {
+        while !ask().await.is_err_and(|it| it.message().contains("upgrade this program")) {}
+    };
+    tokio::time::timeout(crate::support::PATIENCE, refused).await.unwrap();
+    cluster.back_up("local", "");
 }

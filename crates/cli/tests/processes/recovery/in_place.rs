@@ -214,3 +214,16 @@ async fn a_backup_under_trades_gives_each_partition_the_sum_that_it_had_with_tho
         assert!(states.contains(&[state(&payer).await, state(&payee).await]), "pair {number}");
     }
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_partition_goes_back_without_a_later_pin_but_only_once() {
+    let cluster = TestCluster::running(1, &[]);
+    let ada = cluster.client().await.partition("local", "ada");
+    ada.put("gold", "1").await.unwrap();
+    let restore = format!("restore {} --overwrite --partition ada", cluster.back_up("local", ""));
+    for stays in [false, true] {
+        ada.pin("z0-s0").await.unwrap();
+        cluster.run(&restore);
+        assert_eq!(ada.locate().await.unwrap().pinned.is_some(), stays);
+    }
+}

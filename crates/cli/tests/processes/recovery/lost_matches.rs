@@ -674,3 +674,30 @@ async fn a_run_that_was_killed_just_after_its_fence_can_be_finished_and_repeated
     }
     cluster.refused("lost restore z2 --keyspace regional --confirm z2", "the zone is not gone");
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_outlived_match_with_no_leader_keeps_its_unread_changes_when_its_registry_is_rebuilt() {
+    let cluster = TestCluster::running(3, &[]);
+    cluster.run("keyspace alter local --feed audit");
+    let (outside, inside) = (cluster.client().await, cluster.client_at("z2-s0").await);
+    let game = seen_by(&outside, &issue(&inside, "local", Duration::from_secs(10)).await);
+    let leader = NodeId(game.pin("z1-s0").await.unwrap().leader as _);
+    game.put("winner", "ada").await.unwrap();
+    cluster.until_listed_in(&game, "z1");
+    let ends_ms = edgeward_client::api::ends_at_ms(game.name()).unwrap();
+    until("its time", || edgeward_backup::unix_ms() > ends_ms + 1000);
+    assert_eq!(refusal(&game).await, Reason::Finished);
+    until_whole(&cluster, &[&game]).await;
+    cluster.zone("z2").into_iter().chain([leader]).for_each(|node| cluster.kill(node).unwrap());
+
+    cluster.run("lost restore z2 --empty-if-missing --confirm z2");
+    cluster.start(leader).unwrap();
+    let mut feed = outside.feed("local", "audit");
+    loop {
+        let records = tokio::time::timeout(PATIENCE, feed.next()).await.unwrap().unwrap();
+        if records.iter().any(|it| it.partition == game.name() && it.version == 2) {
+            break;
+        }
+        feed.ack();
+    }
+}

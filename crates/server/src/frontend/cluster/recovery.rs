@@ -141,7 +141,14 @@ impl Recovery {
         request: api::ExportChangesRequest,
     ) -> Result<api::ExportChangesResponse, Error> {
         let api::ExportChangesRequest { keyspace, partition, after, prefix, keep_ms } = request;
+        let names_edition = keyspace.contains('@');
         let keyspace = self.admit(&keyspace, None).await?;
+        // Only a copy that is being taken has changes kept. One that names no edition passes for one of the first.
+        if keep_ms > 0 && !names_edition && edgeward_node::edition::number(&keyspace) > 0 {
+            let message =
+                format!("a backup must name its edition, {keyspace}: upgrade this program");
+            return Err(Error::new(Reason::Malformed, message));
+        }
         let (after, prefix) = (Version(after), requests::copy_key(&prefix)?);
         let export = Operation::ExportChanges { after, prefix, keep_ms: check_keep(keep_ms)? };
         let answer = answer(self.call(address(&keyspace, &partition)?, export, None).await)?;
