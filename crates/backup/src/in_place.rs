@@ -6,7 +6,7 @@
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use bytes::Bytes;
 use edgeward_client::api::keyspace::State;
 use edgeward_client::api::restore_partition_request::{Guard, Replaces};
@@ -41,7 +41,8 @@ pub(crate) async fn restore_in_place<S: Supply>(
     loader.is_at_home = is_at_home;
     (loader.mark, loader.guard) = (target.mark(about), Guard::SameTrades);
 
-    let (traded, has_begun) = probe(admin, &loader, &contents, keyspace).await?;
+    let (traded, has_begun) =
+        probe(admin, &loader, &contents, (keyspace, target.partitions.len())).await?;
     // What an earlier run has half loaded must not stay closed for the sake of partitions that have traded since.
     let traded = if has_begun && target.accept_loss.is_none() { Vec::new() } else { traded };
     target.weigh("nothing was changed", &[contents.risks(), traded].concat())?;
@@ -98,15 +99,22 @@ async fn probe<S: Supply>(
     admin: &Admin,
     loader: &Loader<'_>,
     contents: &Contents<'_, S>,
-    keyspace: &str,
+    (keyspace, named): (&str, usize),
 ) -> Result<(Vec<String>, bool)> {
     let (risks, has_begun) = (RefCell::new(BTreeSet::new()), Cell::new(false));
+    let (done, undone) = (Cell::new(0), Cell::new(None));
     let ask = async |image: Image| {
         let name = format!("{keyspace}/{}", image.name.escape_ascii());
         let answer = loader.probe(&image).await;
         let answer = answer.map_err(|error| anyhow!("cannot reach {name}: {error}"))?;
+        done.set(
+            done.get() + usize::from(matches!(answer.outcome(), Outcome::Done | Outcome::Undone)),
+        );
+        if answer.outcome() == Outcome::Undone {
+            undone.set(Some(name.clone()));
+        }
         match answer.outcome() {
-            Outcome::Done | Outcome::Loaded => has_begun.set(true),
+            Outcome::Done | Outcome::Undone | Outcome::Loaded => has_begun.set(true),
             Outcome::Traded => {
                 let live = Trades::from(answer.trades.unwrap_or_default());
                 let mut risks = risks.borrow_mut();
@@ -121,6 +129,13 @@ async fn probe<S: Supply>(
         Ok(())
     };
     contents.images().try_for_each_concurrent(admin.pace.reads, &ask).await?;
+    // It would load nothing, and the partitions that were named would not be as it says.
+    if let Some(name) = undone.take().filter(|_| done.get() == named) {
+        bail!(
+            "an earlier run has done this, but another restore has replaced {name} since, so nothing was \
+             changed. To load it afresh, give a new --label"
+        );
+    }
     Ok((Vec::from_iter(risks.take()), has_begun.get()))
 }
 

@@ -129,7 +129,7 @@ impl<'a> Loader<'a> {
             let mut restored = self.restored.borrow_mut();
             match outcome {
                 Ok(Outcome::Loaded) => restored.loaded += 1,
-                Ok(Outcome::Done) => restored.done_before += 1,
+                Ok(Outcome::Done | Outcome::Undone) => restored.done_before += 1,
                 Ok(Outcome::Occupied) => restored.occupied.push(image.name),
                 Ok(Outcome::Traded) => restored.traded.push(image.name),
                 Ok(Outcome::Finished) => restored.finished += 1,
@@ -169,7 +169,7 @@ impl<'a> Loader<'a> {
     pub(crate) async fn has_loaded_any(&self, names: &[Bytes]) -> Result<bool> {
         let ask = async |name: &Bytes| -> Result<bool, Error> {
             let image = Image { name: name.clone(), ..Image::default() };
-            Ok(self.probe(&image).await?.outcome() == Outcome::Done)
+            Ok(matches!(self.probe(&image).await?.outcome(), Outcome::Done | Outcome::Undone))
         };
         let answers = stream::iter(names).map(&ask).buffer_unordered(self.admin.pace.parallel);
         let any = answers.try_any(async |is_done| is_done).await;

@@ -70,6 +70,11 @@ impl Level {
         self >= Self::FIFTH
     }
 
+    /// Whether a partition tells a restore that is repeated that a later one has undone it.
+    pub fn tells_of_undone_restores(self) -> bool {
+        self >= Self::FIFTH
+    }
+
     /// The reverse of [`Level::new`].
     pub fn number(self) -> u32 {
         u32::from(self.above_first) + 1

@@ -393,4 +393,7 @@ pub enum Obstacle {
     Traded(Box<TradeRecord>),
     #[error("the match has finished, and does not come back in place")]
     Finished,
+    /// From level 5 on, a probe is told this in place of [`Self::Done`].
+    #[error("this restore has finished already, and a later one has undone it")]
+    Undone,
 }

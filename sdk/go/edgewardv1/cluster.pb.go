@@ -611,6 +611,8 @@ const (
 	RestorePartitionResponse_OUTCOME_TRADED RestorePartitionResponse_Outcome = 4
 	// The match has finished, and does not come back in place.
 	RestorePartitionResponse_OUTCOME_FINISHED RestorePartitionResponse_Outcome = 5
+	// From level 5 on, for a part that only asks: this restore had finished, and a later one has undone it.
+	RestorePartitionResponse_OUTCOME_UNDONE RestorePartitionResponse_Outcome = 6
 )
 
 // Enum value maps for RestorePartitionResponse_Outcome.
@@ -622,6 +624,7 @@ var (
 		3: "OUTCOME_OVERTAKEN",
 		4: "OUTCOME_TRADED",
 		5: "OUTCOME_FINISHED",
+		6: "OUTCOME_UNDONE",
 	}
 	RestorePartitionResponse_Outcome_value = map[string]int32{
 		"OUTCOME_LOADED":    0,
@@ -630,6 +633,7 @@ var (
 		"OUTCOME_OVERTAKEN": 3,
 		"OUTCOME_TRADED":    4,
 		"OUTCOME_FINISHED":  5,
+		"OUTCOME_UNDONE":    6,
 	}
 )
 
@@ -8118,17 +8122,18 @@ const file_edgeward_v1_cluster_proto_rawDesc = "" +
 	"generation\x12\x1c\n" +
 	"\tabandoned\x18\x05 \x01(\bR\tabandoned\x12\x1a\n" +
 	"\bkeyspace\x18\x06 \x01(\tR\bkeyspace\x12%\n" +
-	"\x0eexpects_trades\x18\a \x01(\bR\rexpectsTrades\"\x9e\x02\n" +
+	"\x0eexpects_trades\x18\a \x01(\bR\rexpectsTrades\"\xb2\x02\n" +
 	"\x18RestorePartitionResponse\x12G\n" +
 	"\aoutcome\x18\x01 \x01(\x0e2-.edgeward.v1.RestorePartitionResponse.OutcomeR\aoutcome\x120\n" +
-	"\x06trades\x18\x02 \x01(\v2\x18.edgeward.v1.TradeRecordR\x06trades\"\x86\x01\n" +
+	"\x06trades\x18\x02 \x01(\v2\x18.edgeward.v1.TradeRecordR\x06trades\"\x9a\x01\n" +
 	"\aOutcome\x12\x12\n" +
 	"\x0eOUTCOME_LOADED\x10\x00\x12\x10\n" +
 	"\fOUTCOME_DONE\x10\x01\x12\x14\n" +
 	"\x10OUTCOME_OCCUPIED\x10\x02\x12\x15\n" +
 	"\x11OUTCOME_OVERTAKEN\x10\x03\x12\x12\n" +
 	"\x0eOUTCOME_TRADED\x10\x04\x12\x14\n" +
-	"\x10OUTCOME_FINISHED\x10\x05\"\x83\x01\n" +
+	"\x10OUTCOME_FINISHED\x10\x05\x12\x12\n" +
+	"\x0eOUTCOME_UNDONE\x10\x06\"\x83\x01\n" +
 	"\x12ListRecordsRequest\x12\x1a\n" +
 	"\bkeyspace\x18\x01 \x01(\tR\bkeyspace\x12\x1a\n" +
 	"\bregistry\x18\x02 \x01(\fR\bregistry\x12\x14\n" +

@@ -1,6 +1,7 @@
 //! Chooses the trails that a rewind reads, and the backups that it begins from.
 //!
 //! A backup's date only says which to try first. The trail may then show it to be [`Unfit`], and an earlier one is tried.
+//! An edition that has no backup yet is begun from nothing, since the feed has given all that was loaded into it.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -17,18 +18,32 @@ pub(super) struct Choice<'a> {
     trails: Vec<Trail>,
     /// Whether this cluster has trails of its own here, which do not reach the moment.
     is_second_best: bool,
-    /// For each keyspace, the last edition that had been replaced by the moment, and when.
-    ended: BTreeMap<String, (u64, u64)>,
+    /// For each keyspace, a backup of the last edition that had been replaced by the moment.
+    ended: BTreeMap<String, (Backup, Replacement)>,
     misdated: BTreeSet<String>,
 }
 
 /// Why a rewind cannot begin from a backup.
 #[derive(Clone, Copy)]
 pub(super) enum Unfit {
-    /// Its edition was replaced at this time.
-    Replaced(u64),
+    Replaced(Replacement),
     /// It has changes from after the moment, so the clock that dated it was slow.
     Misdated,
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct Replacement {
+    pub(super) at_ms: u64,
+    /// The number of the edition that served next, if that is known.
+    pub(super) successor: Option<u64>,
+}
+
+/// What a keyspace begins from.
+pub(super) struct Start {
+    pub(super) trail: Trail,
+    pub(super) base: Backup,
+    /// Whether that is no backup, but stands for its edition before it was loaded.
+    pub(super) is_blank: bool,
 }
 
 impl<'a> Choice<'a> {
@@ -98,36 +113,46 @@ impl<'a> Choice<'a> {
     }
 
     fn suits(&self, it: &Manifest) -> bool {
+        let number = |it: &Manifest| edition_number(it.address());
         (it.finished_ms <= self.as_of_ms && !self.misdated.contains(&it.name))
-            && self.ended.get(&it.keyspace).is_none_or(|last| edition_number(it.address()) > last.0)
+            && self.ended.get(&it.keyspace).is_none_or(|last| number(it) > number(&last.0.manifest))
     }
 
     /// The keyspaces that are to go back, and why others cannot.
-    pub(super) async fn bases(&self) -> Result<(Vec<(Trail, Backup)>, Vec<String>)> {
+    pub(super) async fn starts(&self) -> Result<(Vec<Start>, Vec<String>)> {
         let (root, time) = (self.root, timestamp(self.as_of_ms));
         let (mut found, mut absent) = (Vec::new(), Vec::new());
         for trail in &self.trails {
             let name = trail.keyspace();
-            let why = match (trail.base(|it| self.suits(it)).await?, self.ended.get(name)) {
-                (Some(base), _) => {
-                    found.push((Trail { place: trail.place.clone() }, base));
-                    continue;
+            let start = |base, is_blank| Start {
+                trail: Trail { place: trail.place.clone() },
+                base,
+                is_blank,
+            };
+            let start = match (trail.base(|it| self.suits(it)).await?, self.ended.get(name)) {
+                (Some(base), _) => Ok(start(base, false)),
+                (None, Some((old, Replacement { successor: Some(number), .. }))) => {
+                    Ok(start(blank_after(old, *number), true))
                 }
-                (None, Some((_, at_ms))) => format!(
+                (None, Some((_, Replacement { at_ms, .. }))) => Err(format!(
                     "a whole restore replaced {name} at {}, and no backup was taken between that and {time}",
                     timestamp(*at_ms)
-                ),
-                (None, None) => format!(
+                )),
+                (None, None) => Err(format!(
                     "{root} has no backup of {name} from before {time} that its recorder goes on from"
-                ),
+                )),
             };
-            ensure!(!found.is_empty(), why);
-            absent.push(why);
+            match start {
+                Ok(start) => found.push(start),
+                Err(why) if found.is_empty() => bail!(why),
+                Err(why) => absent.push(why),
+            }
         }
-        if found.len() > 1 {
-            let trails = Vec::from_iter(found.iter().map(|it| &it.0));
+        let saved = Vec::from_iter(found.iter_mut().filter(|it| !it.is_blank));
+        if saved.len() > 1 {
+            let trails = Vec::from_iter(saved.iter().map(|it| &it.trail));
             match Trail::bases(&trails, |it| self.suits(it)).await? {
-                Some(bases) => found.iter_mut().zip(bases).for_each(|(it, base)| it.1 = base),
+                Some(bases) => saved.into_iter().zip(bases).for_each(|(it, base)| it.base = base),
                 None => absent.push(format!(
                     "{root} has no backup of all its followed keyspaces together from before {time}"
                 )),
@@ -136,13 +161,11 @@ impl<'a> Choice<'a> {
         Ok((found, absent))
     }
 
-    pub(super) fn pass_over(&mut self, backup: &Manifest, unfit: Unfit) {
+    pub(super) fn pass_over(&mut self, backup: &Backup, unfit: Unfit) {
+        let Manifest { keyspace, name, .. } = backup.manifest.clone();
         match unfit {
-            Unfit::Replaced(at_ms) => {
-                self.ended
-                    .insert(backup.keyspace.clone(), (edition_number(backup.address()), at_ms));
-            }
-            Unfit::Misdated => _ = self.misdated.insert(backup.name.clone()),
+            Unfit::Replaced(it) => _ = self.ended.insert(keyspace, (backup.clone(), it)),
+            Unfit::Misdated => _ = self.misdated.insert(name),
         }
     }
 
@@ -151,6 +174,22 @@ impl<'a> Choice<'a> {
         let doubt = || format!("{root} has that time only of another cluster, whose ID is {id}");
         self.is_second_best.then(doubt)
     }
+}
+
+/// A backup that has no partitions, of a later edition. It keeps the dates, from which the trail is read.
+fn blank_after(Backup { place, manifest }: &Backup, edition: u64) -> Backup {
+    let edition = Some(format!("{}@{edition}", manifest.keyspace));
+    let (segments, amendments, crossings) = Default::default();
+    let manifest = Manifest {
+        edition,
+        segments,
+        amendments,
+        crossings,
+        partitions: 0,
+        keys: 0,
+        ..manifest.clone()
+    };
+    Backup { place: place.clone(), manifest }
 }
 
 /// The cluster's ID. A token may have only some keyspaces, and the one to rewind may be yet to be created.

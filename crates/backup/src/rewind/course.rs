@@ -224,6 +224,12 @@ impl Course {
         self.base.is_some_and(|base| self.limit().is_some_and(|(limit, _)| limit <= (base, 0)))
     }
 
+    /// Whether its first record is of a restore, and is late.
+    pub(super) fn is_loaded_late(&self) -> bool {
+        self.early.is_none()
+            && self.limit().is_some_and(|(it, _)| it.1 == 0 && self.restores.contains_key(&it.0))
+    }
+
     pub(super) fn is_erased(&self) -> bool {
         self.is_erased
     }

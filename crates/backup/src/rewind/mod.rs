@@ -70,15 +70,15 @@ impl Rewind {
         ensure!(early_ms <= LEAD_MS, "{} has yet to come", timestamp(as_of_ms));
         tokio::time::sleep(std::time::Duration::from_millis(early_ms)).await;
         let (mut keyspaces, absent, mut moment) = loop {
-            let (bases, absent) = choice.bases().await?;
+            let (starts, absent) = choice.starts().await?;
             let (mut keyspaces, mut moment) = (Vec::new(), Moment::new(as_of_ms));
-            for (trail, base) in bases {
-                keyspaces.push(Past::ask(admin, (trail, base), target, &mut moment).await?);
+            for start in starts {
+                keyspaces.push(Past::ask(admin, start, target, &mut moment).await?);
             }
             let mut all_fit = true;
             for past in &mut keyspaces {
                 if let Some(unfit) = past.survey(admin, target, &mut moment, &progress).await? {
-                    choice.pass_over(past.manifest(), unfit);
+                    choice.pass_over(&past.base, unfit);
                     all_fit = false;
                 }
             }

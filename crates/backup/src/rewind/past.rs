@@ -15,7 +15,7 @@ use futures_util::future::ready;
 use futures_util::{Stream, StreamExt, TryStreamExt, stream};
 use tokio::time::{Instant, sleep};
 
-use super::choice::Unfit;
+use super::choice::{Replacement, Start, Unfit};
 use super::course::{Course, Coverage, Now};
 use super::images::{Images, Outcome};
 use super::moment::Moment;
@@ -38,7 +38,9 @@ pub(super) struct Past {
     pub(super) name: Arc<str>,
     as_of_ms: u64,
     trail: Trail,
-    base: Backup,
+    pub(super) base: Backup,
+    /// See [`Start`].
+    is_blank: bool,
     /// The one in which the backup was taken.
     span: Span,
     present: Present,
@@ -51,8 +53,9 @@ pub(super) struct Past {
 /// What the cluster has of the backup's edition.
 #[derive(Default)]
 struct Present {
-    /// `None` if the backup is another cluster's.
-    is_serving: Option<bool>,
+    /// The number of the one that serves. `None` if the backup is another cluster's.
+    serving: Option<u64>,
+    is_sealing: bool,
     /// Where each partition is now. `None` if the edition is not there.
     zones: Option<BTreeMap<Bytes, Vec<String>>>,
     /// The registries that have been rebuilt, each with the time at which it was written off.
@@ -62,7 +65,7 @@ struct Present {
 impl Past {
     pub(super) async fn ask(
         admin: &Admin,
-        (trail, base): (Trail, Backup),
+        Start { trail, base, is_blank }: Start,
         target: &Target,
         moment: &mut Moment,
     ) -> Result<Self> {
@@ -70,22 +73,31 @@ impl Past {
         let span = trail.reach().await?.span_of(&base.manifest);
         let span = span.with_context(|| format!("{} has just been pruned", trail.place))?;
         let (present, changed, doubts, later_trades) = Default::default();
-        let mut this =
-            Self { name, as_of_ms, trail, base, span, present, changed, doubts, later_trades };
-        if admin.newest_keyspace(&this.name).await?.is_some()
+        let mut this = Self {
+            name,
+            as_of_ms,
+            trail,
+            base,
+            is_blank,
+            span,
+            present,
+            changed,
+            doubts,
+            later_trades,
+        };
+        if let Some(serving) = admin.newest_keyspace(&this.name).await?
             && admin.cluster_id(&this.name).await? == this.trail.cluster_id()
         {
-            let edition = admin.newest_keyspace(this.manifest().address()).await?;
-            this.present.is_serving =
-                Some(edition.as_ref().is_some_and(|it| it.state() == State::Published));
-            if edition.is_some() {
+            this.present.serving = Some(edition_number(&serving.edition));
+            this.present.is_sealing = serving.state() == State::Sealing;
+            if admin.newest_keyspace(this.manifest().address()).await?.is_some() {
                 this.ask_partitions(admin, target, moment).await?;
             }
         }
         Ok(this)
     }
 
-    pub(super) fn manifest(&self) -> &Manifest {
+    fn manifest(&self) -> &Manifest {
         &self.base.manifest
     }
 
@@ -148,7 +160,7 @@ impl Past {
         let label = self.trail.label().await?.filter(|_| self.span.until_ms.is_none());
         let Some(label) = label else { return Ok(false) };
         if self.present.zones.is_none() {
-            return Ok(self.present.is_serving.is_some());
+            return Ok(self.present.serving.is_some());
         }
         let feed = admin.client.feed(&*self.name, label.group);
         let age = Duration::from_millis(admin.clock.now().ms.saturating_sub(self.as_of_ms));
@@ -196,8 +208,8 @@ impl Past {
         self.base.verify_each(saved).await?;
         // Before the files, so that those have all that it tells of.
         let passed_ms = self.trail.reach().await?.first_passed(self.span, self.as_of_ms);
-        let (name, edition) = (self.name.clone(), self.manifest().address().to_owned());
-        let mut succession = Succession::new(edition_number(&edition), self.as_of_ms);
+        let (name, edition) = (self.name.clone(), edition_number(self.manifest().address()));
+        let mut succession = Succession::new(edition, self.as_of_ms);
         let note = |file_ms, it: FeedRecord| {
             succession.note(&it);
             self.is_own(&it, target).then(|| moment.note(&name, file_ms, &it));
@@ -208,16 +220,8 @@ impl Past {
         moment.close(&name, Coverage { passed_ms, may_be_pruned }, |name, version| {
             erasures.took(name, version)
         });
-        let mut own = moment.courses().iter().filter(|it| it.name.keyspace == name);
-        match succession.judge(self.present.is_serving) {
-            Service::Ended(at_ms) => return Ok(Some(Unfit::Replaced(at_ms))),
-            _ if !self.manifest().agreed_time && own.any(Course::is_saved_late) => {
-                return Ok(Some(Unfit::Misdated));
-            }
-            Service::Unknown => {
-                self.doubt(format!("nothing shows that {edition} still served then"));
-            }
-            Service::Served => {}
+        if let Some(unfit) = self.judge_base(&succession, moment) {
+            return Ok(Some(unfit));
         }
         // A partition that has no record may have had a whole life that the trail lacks.
         if !is_recorded && passed_ms.is_none() && !moment.is_passed_by(&name, &target.partitions) {
@@ -243,6 +247,35 @@ impl Past {
             }
         }
         Ok(None)
+    }
+
+    fn judge_base(&mut self, succession: &Succession, moment: &Moment) -> Option<Unfit> {
+        let (name, edition) = (self.name.clone(), self.manifest().address().to_owned());
+        let any = |has: fn(&Course) -> bool| {
+            moment.courses().iter().any(|it| it.name.keyspace == name && has(it))
+        };
+        let Present { serving, is_sealing, .. } = self.present;
+        let is_known = match succession
+            .judge(serving.map(|it| it == edition_number(&edition) && !is_sealing))
+        {
+            Service::Ended(at_ms) => {
+                return Some(Unfit::Replaced(Replacement {
+                    at_ms,
+                    successor: succession.successor(serving),
+                }));
+            }
+            _ if !self.manifest().agreed_time && any(Course::is_saved_late) => {
+                return Some(Unfit::Misdated);
+            }
+            service => service == Service::Served,
+        };
+        // Only the partitions themselves can show that the trail has all that was loaded.
+        let is_loaded =
+            !self.is_blank || self.present.zones.is_some() && !any(Course::is_loaded_late);
+        if !is_known || !is_loaded {
+            self.doubt(format!("nothing shows that {edition} served at that time"));
+        }
+        None
     }
 
     fn doubt(&mut self, doubt: String) {

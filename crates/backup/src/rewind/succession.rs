@@ -17,6 +17,8 @@ pub(super) struct Succession {
     /// Of the first change there. A key can expire in a hidden edition.
     changed_ms: u64,
     is_first_a_restore: bool,
+    /// The first later edition that has been sealed, and so had been published.
+    next_sealed: Option<u64>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -30,7 +32,7 @@ pub(super) enum Service {
 impl Succession {
     pub(super) fn new(edition: u64, time_ms: u64) -> Self {
         let [sealed_ms, loaded_ms, changed_ms] = [u64::MAX; 3];
-        let (has_late_record, is_first_a_restore) = (false, false);
+        let (has_late_record, is_first_a_restore, next_sealed) = Default::default();
         Self {
             edition,
             time_ms,
@@ -39,6 +41,7 @@ impl Succession {
             loaded_ms,
             changed_ms,
             is_first_a_restore,
+            next_sealed,
         }
     }
 
@@ -53,10 +56,18 @@ impl Succession {
             if time_ms < self.loaded_ms {
                 (self.loaded_ms, self.is_first_a_restore) = (time_ms, event == Event::Restored);
             }
+            if event == Event::Replaced {
+                self.next_sealed = self.next_sealed.into_iter().chain([record.edition]).min();
+            }
             if event == Event::Change && !record.request_id.is_empty() {
                 self.changed_ms = self.changed_ms.min(time_ms);
             }
         }
+    }
+
+    /// The edition that served next, given the one that serves now.
+    pub(super) fn successor(&self, serving: Option<u64>) -> Option<u64> {
+        self.next_sealed.or(serving.filter(|it| *it > self.edition))
     }
 
     /// `is_serving` is the catalog's word on the present. Another cluster has none.

@@ -284,7 +284,14 @@ impl Contents {
             }
             Replaces::Anything => true,
         };
+        let has_later =
+            || self.restores.as_ref().is_some_and(|it| it.parts > 0 && it.mark != part.mark);
         match self.stage {
+            _ if (part.number == Restore::PROBE && self.level.tells_of_undone_restores())
+                && (has_later() && self.restore_marks().contains(&part.mark)) =>
+            {
+                Some(Obstacle::Undone)
+            }
             // Clients may have written since, so not even `Anything` lets it begin again.
             Stage::Open if self.restore_marks().contains(&part.mark) => Some(Obstacle::Done),
             // Nor may a run that has stalled take over from a later restore.

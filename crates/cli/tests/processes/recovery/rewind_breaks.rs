@@ -160,3 +160,49 @@ async fn a_new_cluster_reaches_the_past_of_the_one_that_it_replaces() {
     let ada = new.client().await.partition("local", "ada");
     assert_eq!(text(&ada, "gold").await.unwrap(), "100");
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_edition_goes_back_to_before_its_first_backup() {
+    let cluster = TestCluster::running(1, &[]);
+    let client = cluster.client().await;
+    let [eve, idle, new] = ["eve", "idle", "new"].map(|it| client.partition("local", it));
+    for it in [&eve, &idle] {
+        it.put("gold", "100").await.unwrap();
+    }
+    let (_recorder, backup) = cluster.follow_all(&["local"]);
+    new.put("gold", "1").await.unwrap();
+    cluster.run(&format!("restore {backup} --overwrite --delete-others"));
+    until("the new edition is backed up", || cluster.backups("complete").len() == 2);
+    until("the recorder has her keys", || {
+        cluster.history("local/eve").iter().any(|it| it["event"] == "state")
+    });
+    eve.put("gold", "90").await.unwrap();
+    let moment = quiet_moment().await;
+    eve.put("gold", "3000000").await.unwrap();
+    for later in cluster.backups("complete").iter().filter(|it| **it != backup) {
+        fs::remove_dir_all(cluster.folder().join(later)).unwrap();
+    }
+    assert_eq!(cluster.run(&rewind(&moment))["loaded"], 2);
+    let gold = [text(&eve, "gold").await, text(&idle, "gold").await, text(&new, "gold").await];
+    assert_eq!(gold, [Some("90".into()), Some("100".into()), None]);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_players_rewind_that_another_has_undone_is_not_called_done() {
+    let cluster = TestCluster::running(1, &[]);
+    let eve = cluster.client().await.partition("local", "eve");
+    let (_recorder, _) = cluster.follow_all(&["local"]);
+    let mut rewinds = Vec::new();
+    for gold in ["1", "2"] {
+        eve.put("gold", gold).await.unwrap();
+        let time = quiet_moment().await;
+        rewinds.push(format!("restore backups --as-of {time} --partition eve --overwrite"));
+    }
+    for rewind in &rewinds {
+        assert_eq!(cluster.run(rewind)["loaded"], 1);
+        assert_eq!(cluster.run(rewind)["done_before"], 1);
+    }
+    cluster.refused(&rewinds[0], "another restore has replaced local/eve since");
+    cluster.run(&format!("{} --label again", rewinds[0]));
+    assert_eq!(text(&eve, "gold").await.unwrap(), "1");
+}

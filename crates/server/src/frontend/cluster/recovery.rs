@@ -233,6 +233,7 @@ impl Recovery {
             Ok(_) => Outcome::Loaded,
             Err(Failure::Rejected(Rejection::NotRestored(obstacle))) => match obstacle {
                 Obstacle::Done => Outcome::Done,
+                Obstacle::Undone => Outcome::Undone,
                 Obstacle::Occupied => Outcome::Occupied,
                 Obstacle::Overtaken => Outcome::Overtaken,
                 Obstacle::Finished => Outcome::Finished,
