@@ -58,7 +58,7 @@ struct Present {
     is_sealing: bool,
     /// Where each partition is now. `None` if the edition is not there.
     zones: Option<BTreeMap<Bytes, Vec<String>>>,
-    /// The registries that have been rebuilt, each with the time at which it was written off.
+    /// The registries that have been rebuilt or have lost a match, each with the time of the write-off.
     losses: Vec<(Bytes, u64)>,
 }
 
@@ -116,6 +116,15 @@ impl Past {
         if target.partitions.is_empty() {
             let listing = admin.list(edition, &BTreeSet::new()).await?;
             (entries, unread) = (listing.entries, listing.unread.into_iter().collect());
+            for Entry { partition, .. } in
+                listing.registries.iter().filter(|it| !unread.contains(&it.partition))
+            {
+                // A match that is given up ends at the time of that, in microseconds, and its registry may be sound.
+                let ended = crate::survey::list(admin, edition, partition.clone()).await?;
+                let version =
+                    ended.highest_version.filter(|_| ended.entries.iter().any(|it| it.abandoned));
+                self.present.losses.extend(version.map(|it| (partition.clone(), it / 1000)));
+            }
             entries.retain(|it| !is_registry(&it.partition) || it.lost_with.is_some());
         }
         for name in &target.partitions {
@@ -242,7 +251,7 @@ impl Past {
             if at_ms > self.as_of_ms && matters(at_ms) {
                 let registry = self.name_of(&registry);
                 self.doubt(format!(
-                    "{registry} was lost, with any match that the recorder had yet to hear of"
+                    "{registry} may have lost a match that the recorder had yet to hear of"
                 ));
             }
         }

@@ -5,8 +5,9 @@ use std::path::PathBuf;
 
 use edgeward_backup::{timestamp, unix_ms};
 use edgeward_client::Transaction;
+use serde_json::json;
 
-use super::issued::HOUR;
+use super::issued::{HOUR, issue};
 use super::rewind::quiet_moment;
 use super::text;
 use crate::support::{TestCluster, until};
@@ -46,6 +47,11 @@ async fn a_rewind_reaches_before_a_lost_zone_only_as_far_as_the_recorder_had_com
     cluster.until_noted_as_passed(&saved);
     drop(recorder);
     ada.put("gold", "2").await.unwrap();
+    let game = issue(&cluster.client_at("z0-s0").await, "local", HOUR).await;
+    game.move_to("z3-s0").await.unwrap();
+    until("it has left", || {
+        cluster.run("ls local --prefix match")["entries"][0]["zones"] == json!(["z3"])
+    });
     let unsaved = quiet_moment().await;
     cluster.zone("z3").into_iter().for_each(|node| cluster.kill(node).unwrap());
     let (_recorder, _) = cluster.follow_all(&["local"]);
@@ -55,6 +61,7 @@ async fn a_rewind_reaches_before_a_lost_zone_only_as_far_as_the_recorder_had_com
 
     let risks = cluster.risks(&rewind(&unsaved));
     assert!(risks.iter().any(|it| it.contains("local/ada") && it.contains("lost")), "{risks:?}");
+    assert!(risks.iter().any(|it| it.contains("~z0 may have lost a match")), "{risks:?}");
     let ada = cluster.client_at("z0-s0").await.partition("local", "ada");
     ada.put("gold", "3").await.unwrap();
     cluster.run(&rewind(&saved));
