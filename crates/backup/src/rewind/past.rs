@@ -355,7 +355,14 @@ impl Past {
 impl Supply for Past {
     fn about(&self) -> About {
         let name = format!("{} as of {}", self.name, timestamp(self.as_of_ms));
-        About { name, doubts: self.doubts.clone(), ..self.base.about() }
+        let (base, deleted) = (self.base.about(), self.changed.values().filter(|it| it.is_deleted));
+        // The new edition refuses the IDs from before the moment anyway.
+        let ahead = deleted
+            .flat_map(|it| &it.issue_times)
+            .map(|it| it.end)
+            .filter(|it| *it > self.as_of_ms);
+        let ids_until_ms = ahead.fold(base.ids_until_ms, u64::max);
+        About { name, doubts: self.doubts.clone(), ids_until_ms, ..base }
     }
 
     fn images(&self) -> impl Stream<Item = Result<Image>> {

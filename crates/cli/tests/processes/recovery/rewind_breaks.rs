@@ -4,7 +4,7 @@ use std::fs;
 use std::path::PathBuf;
 
 use edgeward_backup::{timestamp, unix_ms};
-use edgeward_client::Transaction;
+use edgeward_client::{Reason, RequestId, Transaction};
 use serde_json::json;
 
 use super::issued::{HOUR, issue};
@@ -212,4 +212,17 @@ async fn a_players_rewind_that_another_has_undone_is_not_called_done() {
     cluster.refused(&rewinds[0], "another restore has replaced local/eve since");
     cluster.run(&format!("{} --label again", rewinds[0]));
     assert_eq!(text(&eve, "gold").await.unwrap(), "1");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_write_from_a_clock_that_is_ahead_applies_once_although_a_rewind_drops_its_partition() {
+    let cluster = TestCluster::running(1, &[]);
+    let guest = cluster.client().await.partition("local", "guest");
+    let (_recorder, _) = cluster.follow_all(&["local"]);
+    let id = RequestId::parse_text(format!("{}-grant", unix_ms() + 10_000).as_bytes()).unwrap();
+    guest.put("gold", "10").request_id(id).await.unwrap();
+    guest.delete_partition().await.unwrap();
+    cluster.run(&rewind(&quiet_moment().await));
+    let repeat = guest.put("gold", "10").request_id(id).await;
+    assert_eq!(repeat.unwrap_err().reason(), Reason::RequestIdExpired);
 }
