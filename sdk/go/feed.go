@@ -3,7 +3,6 @@ package edgeward
 import (
 	"context"
 	"iter"
-	"math/rand/v2"
 	"slices"
 	"strconv"
 	"sync"
@@ -105,7 +104,7 @@ func (c *Client) Feed(ctx context.Context, keyspace, group string, options FeedO
 func (c *Client) consume(ctx context.Context, keyspace, group, queue string, limit uint32, options FeedOptions) iter.Seq2[*Batch, error] {
 	return func(yield func(*Batch, error) bool) {
 		ctx, cancel := context.WithCancel(ctx)
-		f := &feed{client: c, keyspace: keyspace, group: group, queue: queue, limit: limit, FeedOptions: options, consumer: rand.Uint64(), offers: make(chan offer)}
+		f := &feed{client: c, keyspace: keyspace, group: group, queue: queue, limit: limit, FeedOptions: options, consumer: randomNumber(), offers: make(chan offer)}
 		defer f.polling.Wait()
 		defer cancel()
 		newNodes := time.NewTicker(newNodesPause)

@@ -2,7 +2,6 @@ package edgeward
 
 import (
 	"context"
-	"math/rand/v2"
 
 	pb "edgeward.dev/edgeward/edgewardv1"
 )
@@ -43,7 +42,7 @@ func (p Partition) Unpin(ctx context.Context) (*Location, error) {
 }
 
 // newMoveID lets the partition refuse a repeated attempt that would undo a later move or pin.
-func newMoveID() uint64 { return rand.Uint64() | 1 }
+func newMoveID() uint64 { return randomNumber() }
 
 func (p Partition) place(ctx context.Context, request *pb.Call) (*Location, error) {
 	reply, err := p.call(ctx, kindPlacement, "", request)

@@ -26,6 +26,14 @@ func NewRequestID() RequestID {
 	return RequestID(text)
 }
 
+// randomNumber is never zero. Like an ID it comes straight from the system, since an image of the
+// process would copy any generator in memory.
+func randomNumber() uint64 {
+	var bytes [8]byte
+	rand.Read(bytes[:])
+	return binary.BigEndian.Uint64(bytes[:]) | 1
+}
+
 // NamedRequestID gives the same ID to everybody who knows the same time and name, such as the
 // servers that might each handle one player's order.
 func NamedRequestID(issued time.Time, name string) RequestID {

@@ -5,6 +5,7 @@ mod codec;
 mod error;
 pub mod json;
 mod json_text;
+mod random;
 mod request_id;
 pub mod schema;
 mod stream;
@@ -19,6 +20,7 @@ mod generated {
 
 pub use codec::decode_request;
 pub use generated::*;
+pub use random::random_number;
 pub use request_id::RequestId;
 
 /// The API's encoded `FileDescriptorSet`, for reflection.

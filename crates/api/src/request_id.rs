@@ -7,6 +7,7 @@ use std::time::{SystemTime, UNIX_EPOCH};
 use bytes::Bytes;
 use uuid::Uuid;
 
+use crate::random::random_bits;
 use crate::{Error, Reason};
 
 /// Names one write, so that it takes effect at most once. A UUIDv7: the top 48 bits are its issue
@@ -18,7 +19,7 @@ impl RequestId {
     /// A fresh ID, issued now.
     pub fn generate() -> Self {
         let now = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
-        Self::at(now.as_millis() as u64, rand::random())
+        Self::at(now.as_millis() as u64, random_bits())
     }
 
     /// The ID issued at `unix_ms`, made unique by 74 of the low 80 bits of `random`.

@@ -165,6 +165,11 @@ impl Client {
         Ok(())
     }
 
+    /// A refusal that has waited to be read holds only if this is still the same.
+    pub(crate) fn token(&self) -> http::HeaderValue {
+        self.tasks.shared.dialer.authorization()
+    }
+
     /// Connects to the cluster service of one node, or of the nearest that is serving.
     pub async fn cluster(&self, node: Option<u32>) -> Result<ClusterClient, Error> {
         let (node, address) = self.choose(node, None)?;

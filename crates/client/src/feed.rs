@@ -6,9 +6,12 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use edgeward_api::call::Request;
-use edgeward_api::{Error, Fate, FeedRecord, FeedRequest, FeedResponse, Reason, Timer, Topology};
+use edgeward_api::{
+    Error, Fate, FeedRecord, FeedRequest, FeedResponse, Reason, Timer, Topology, random_number,
+};
 use futures_util::future::{BoxFuture, join_all};
 use futures_util::stream::{FuturesUnordered, StreamExt};
+use http::HeaderValue;
 use tokio::time::{Instant, timeout_at};
 
 use crate::watch::{STEP_TIMEOUT, pause};
@@ -28,10 +31,15 @@ pub struct Feed {
     topology: Option<Arc<Topology>>,
     /// The nodes that it asks, each with the receipt that it may have yet to get.
     receipts: BTreeMap<u32, Bytes>,
-    polls: FuturesUnordered<BoxFuture<'static, (u32, Result<FeedResponse, Error>)>>,
+    polls: FuturesUnordered<BoxFuture<'static, Polled>>,
     /// The node and the receipt of each batch that the caller has.
     given: Vec<(u32, Bytes)>,
+    /// The nodes whose refusals the caller has had. They are asked again if it goes on.
+    refused: Vec<u32>,
 }
+
+/// A node, the token that it was asked with, and its answer.
+type Polled = (u32, HeaderValue, Result<FeedResponse, Error>);
 
 /// One worker. It gets each of a queue's due timers, and again after its lease, until somebody has
 /// [acknowledged](crate::Transaction::acknowledge) it.
@@ -48,10 +56,10 @@ impl Client {
 
     /// Joins a group that `edgeward keyspace alter` has added.
     pub fn feed(&self, keyspace: impl Into<String>, group: impl Into<String>) -> Feed {
-        let (keyspace, group, consumer) = (keyspace.into(), group.into(), rand::random());
+        let (keyspace, group, consumer) = (keyspace.into(), group.into(), random_number());
         let request = FeedRequest { keyspace, group, consumer, ..Default::default() };
-        let (zones, topology, receipts, polls, given) = Default::default();
-        Feed { client: self.clone(), request, zones, topology, receipts, polls, given }
+        let (zones, topology, receipts, polls, given, refused) = Default::default();
+        Feed { client: self.clone(), request, zones, topology, receipts, polls, given, refused }
     }
 }
 
@@ -114,9 +122,10 @@ impl Feed {
     }
 
     async fn take(&mut self) -> Result<FeedResponse, Error> {
+        std::mem::take(&mut self.refused).into_iter().for_each(|node| self.poll(node, false));
         loop {
             self.follow_topology()?;
-            let Some((node, result)) = self.polls.next().await else {
+            let Some((node, token, result)) = self.polls.next().await else {
                 assert!(!self.given.is_empty(), "each node has a poll, or has given a batch");
                 return std::future::pending().await;
             };
@@ -129,9 +138,8 @@ impl Feed {
                     }
                     self.poll(node, false);
                 }
-                Err(error) if error.fate() == Fate::Refused => {
-                    self.receipts.remove(&node);
-                    self.topology = None;
+                Err(error) if error.fate() == Fate::Refused && token == self.client.token() => {
+                    self.refused.push(node);
                     return Err(error);
                 }
                 Err(_) => self.poll(node, true),
@@ -159,7 +167,7 @@ impl Feed {
         let ask = |node| {
             let request = FeedRequest {
                 node,
-                consumer: rand::random(),
+                consumer: random_number(),
                 lease_ms: Some(0),
                 ..self.request.clone()
             };
@@ -227,14 +235,15 @@ impl Feed {
             return;
         }
         let step = self.step(node, self.request.lease_ms).timeout(STEP_TIMEOUT);
+        let token = self.client.token();
         self.polls.push(match has_failed {
             true => Box::pin(async move {
                 pause().await;
-                (node, step.await)
+                (node, token, step.await)
             }),
             false => {
                 let sent = step.into_future();
-                Box::pin(async move { (node, sent.await) })
+                Box::pin(async move { (node, token, sent.await) })
             }
         });
     }

@@ -18,6 +18,7 @@ pub struct Issue {
     client: Client,
     request: IssuePartitionRequest,
     has_conditions: bool,
+    is_first: bool,
     timeout: Duration,
 }
 
@@ -51,7 +52,13 @@ impl Client {
             ..IssuePartitionRequest::default()
         };
         let has_conditions = !first.conditions.is_empty();
-        Issue { client: self.clone(), request, has_conditions, timeout: self.timeout() }
+        Issue {
+            client: self.clone(),
+            request,
+            has_conditions,
+            is_first: false,
+            timeout: self.timeout(),
+        }
     }
 }
 
@@ -67,6 +74,12 @@ impl Issue {
     pub fn request_id(mut self, id: RequestId) -> Self {
         self.request.request_id = id.to_bytes();
         self
+    }
+
+    /// Uses an ID that is certain never to have been sent, as [`Client::start_first`] does.
+    #[doc(hidden)]
+    pub fn first_request_id(self, id: RequestId) -> Self {
+        Self { is_first: true, ..self.request_id(id) }
     }
 
     /// The [`Client::zone`] of the client that first made the call. Record it with the request ID.
@@ -86,20 +99,20 @@ impl IntoFuture for Issue {
     type IntoFuture = BoxFuture<'static, Self::Output>;
 
     fn into_future(self) -> Self::IntoFuture {
-        let Self { client, mut request, has_conditions, timeout } = self;
+        let Self { client, mut request, has_conditions, is_first, timeout } = self;
         Box::pin(async move {
             if has_conditions {
                 return Err(Error::new(Reason::Malformed, "a new partition has no keys to test"));
             }
             if request.zone.is_empty() {
-                if !request.request_id.is_empty() {
+                if !request.request_id.is_empty() && !is_first {
                     let message = "with a request ID, give the birth zone of its first attempt";
                     return Err(Error::new(Reason::Malformed, message));
                 }
                 request.zone = client.zone();
             }
             let (keyspace, zone) = (request.keyspace.clone(), request.zone.clone());
-            let call = Operation::new(&client, Request::IssuePartition(request));
+            let call = Operation::new(&client, Request::IssuePartition(request)).first(is_first);
             let name_zone = |mut error: Error| {
                 if error.fate() == Fate::Unknown {
                     error.message += &format!("; its birth zone is {zone}");

@@ -30,6 +30,8 @@ pub struct Operation<T> {
     request: Request,
     timeout: Duration,
     is_patient: bool,
+    /// Whether its request ID is certain never to have been sent.
+    is_first: bool,
     response: PhantomData<fn() -> T>,
 }
 
@@ -190,8 +192,13 @@ impl<T> Operation<T> {
             request,
             timeout: client.timeout(),
             is_patient: false,
+            is_first: false,
             response: PhantomData,
         }
+    }
+
+    pub(crate) fn first(self, is_first: bool) -> Self {
+        Self { is_first, ..self }
     }
 
     /// How long it may take, retries included.
@@ -313,8 +320,10 @@ impl<T: TryFrom<reply::Response, Error = Error>> IntoFuture for Operation<T> {
 
     fn into_future(mut self) -> Pending<T> {
         let (sender, result) = oneshot::channel();
-        let qualify = repeat::qualifier(&mut self.request);
-        let done = move |result: Result<_, _>| drop(sender.send(result.map_err(qualify)));
+        let (qualify, is_first) = (repeat::qualifier(&mut self.request), self.is_first);
+        let done = move |result: Result<_, _>| {
+            drop(sender.send(if is_first { result } else { result.map_err(qualify) }));
+        };
         self.client.start_call(self.request, self.timeout, self.is_patient, done);
         Pending { result, _keep_running: self.client, response: PhantomData }
     }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
-use edgeward_api::{Error, Reason};
+use edgeward_api::{Error, Reason, random_number};
 use tokio::sync::{Notify, watch};
 use tokio::task::{AbortHandle, JoinSet};
 
@@ -50,7 +50,7 @@ impl Tasks {
         // Only one node can be reached then, and there is no time to search for it.
         topology.one_socket &= detour.is_none();
         let started = Instant::now();
-        let dispatcher = Dispatcher::new(started, &topology, &site, max_pending, rand::random())?;
+        let dispatcher = Dispatcher::new(started, &topology, &site, max_pending, random_number())?;
         let dispatcher = Mutex::new(dispatcher);
         let topology = watch::Sender::new(Arc::new(topology));
         let shared = Arc::new(Shared {

@@ -26,8 +26,8 @@ pub struct Watch {
     partition: Partition,
     prefix: Bytes,
     through: Option<u64>,
-    /// The step under way, and the version at which it began.
-    step: Option<(Replies, Option<u64>)>,
+    /// The step under way, and the version and the token with which it began.
+    step: Option<(Replies, (Option<u64>, http::HeaderValue))>,
 }
 
 /// The keys with a prefix, as they were at one version.
@@ -108,8 +108,15 @@ impl Partition {
 
 impl Watch {
     /// Begins just after this version, such as a [`Snapshot`]'s.
-    pub fn after(self, version: u64) -> Self {
-        Self { through: Some(version), step: None, ..self }
+    pub fn after(mut self, version: u64) -> Self {
+        self.go_on_from(version);
+        self
+    }
+
+    /// The same, in place.
+    #[doc(hidden)]
+    pub fn go_on_from(&mut self, version: u64) {
+        (self.through, self.step) = (Some(version), None);
     }
 
     /// The version up to which everything has been given.
@@ -120,16 +127,11 @@ impl Watch {
     /// The next changes, or a progress mark with none. It waits out every passing failure, and is
     /// safe to cancel. After [`crate::Reason::ChangesGone`], call [`Self::restart`].
     pub async fn next(&mut self) -> Result<WatchResponse, Error> {
+        let client = self.partition.client();
         loop {
             let (replies, began) = self.step.get_or_insert_with(|| {
-                (
-                    self.partition.start_step(
-                        self.prefix.clone(),
-                        self.through,
-                        (CREDIT, STEP_TIMEOUT),
-                    ),
-                    self.through,
-                )
+                let (prefix, began) = (self.prefix.clone(), (self.through, client.token()));
+                (self.partition.start_step(prefix, self.through, (CREDIT, STEP_TIMEOUT)), began)
             });
             let Some(result) = replies.recv().await else {
                 self.step = None;
@@ -146,9 +148,12 @@ impl Watch {
                         return Ok(response);
                     }
                 }
-                // That may not hold for the version that it has reached since.
-                Err(error) if error.fate() == Fate::Refused && *began != self.through => {}
-                Err(error) if error.fate() == Fate::Refused => return Err(error),
+                Err(error) if error.fate() == Fate::Refused => {
+                    // It may not hold for the version that it has reached since, or for a new token.
+                    if *began == (self.through, client.token()) {
+                        return Err(error);
+                    }
+                }
                 Err(_) => pause().await,
             }
         }
@@ -158,7 +163,7 @@ impl Watch {
     pub async fn restart(&mut self) -> Result<Snapshot, Error> {
         let partition = self.partition.clone();
         let snapshot = partition.snapshot(self.prefix.clone()).await?;
-        (self.through, self.step) = (Some(snapshot.version), None);
+        self.go_on_from(snapshot.version);
         Ok(snapshot)
     }
 }

@@ -6,7 +6,7 @@ mod names;
 use std::collections::BTreeMap;
 use std::io;
 use std::net::SocketAddr;
-use std::sync::{LazyLock, Mutex};
+use std::sync::{Mutex, OnceLock};
 use std::time::Duration;
 
 pub use edgeward_topology::{Address, CLIENT_PORT};
@@ -19,9 +19,30 @@ use crate::names::Names;
 /// How long one of a name's addresses may be silent before the next is tried too.
 const STAGGER: Duration = Duration::from_millis(100);
 
-static NAMES: LazyLock<Names> = LazyLock::new(|| Names::new(names::ask_system));
-/// How often each address has been dialled, if its host has several.
-static DIALS: Mutex<BTreeMap<String, usize>> = Mutex::new(BTreeMap::new());
+/// What one process remembers. A fork makes its own, since it lacks the threads that were to end its
+/// parent's lookups and release its locks.
+struct Process {
+    id: u32,
+    names: Names,
+    /// How often each address has been dialled, if its host has several.
+    dials: Mutex<BTreeMap<String, usize>>,
+    fork: OnceLock<Box<Self>>,
+}
+
+impl Process {
+    fn this() -> &'static Self {
+        static FIRST: OnceLock<Box<Process>> = OnceLock::new();
+        Self::find(&FIRST, std::process::id())
+    }
+
+    fn find(place: &OnceLock<Box<Self>>, id: u32) -> &Self {
+        let process = place.get_or_init(|| {
+            let names = Names::new(names::ask_system);
+            Box::new(Self { id, names, dials: Mutex::default(), fork: OnceLock::new() })
+        });
+        if process.id == id { process } else { Self::find(&process.fork, id) }
+    }
+}
 
 /// Gives at least one address. It waits for the resolver only if the name has never had one, and
 /// fails as `NotFound` if there is no such name. The lookup goes on if its caller gives up.
@@ -30,7 +51,7 @@ pub async fn look_up(address: &str) -> io::Result<Vec<SocketAddr>> {
         return Ok(vec![literal]);
     }
     let Address { host, port } = Address::parse(address, CLIENT_PORT).map_err(io::Error::other)?;
-    let mut found = NAMES.look_up(&host).await?;
+    let mut found = Process::this().names.look_up(&host).await?;
     found.iter_mut().for_each(|it| it.set_port(port));
     Ok(found)
 }
@@ -41,7 +62,7 @@ pub async fn learn(address: String, seen: SocketAddr) {
     if look_up(&address).await.is_err()
         && let Ok(Address { host, .. }) = Address::parse(&address, CLIENT_PORT)
     {
-        NAMES.assume(&host, (seen.ip().to_canonical(), 0).into());
+        Process::this().names.assume(&host, (seen.ip().to_canonical(), 0).into());
     }
 }
 
@@ -54,7 +75,7 @@ pub async fn connect(address: &str, patience: Duration) -> io::Result<TcpStream>
 /// A frozen process still accepts connections, so none may always be first.
 fn in_turn(address: &str, mut found: Vec<SocketAddr>) -> Vec<SocketAddr> {
     if let count @ 2.. = found.len() {
-        let mut dials = DIALS.lock().expect("no holder panics");
+        let mut dials = Process::this().dials.lock().expect("no holder panics");
         found.rotate_left(
             *dials.entry(address.into()).and_modify(|it| *it += 1).or_default() % count,
         );
@@ -93,6 +114,14 @@ mod tests {
     fn each_dial_begins_with_the_next_address() {
         let found = [1, 2, 3].map(|port| SocketAddr::from(([127, 0, 0, 1], port)));
         assert_eq!([(); 4].map(|()| in_turn("store:1", found.into())[0].port()), [1, 2, 3, 1]);
+    }
+
+    #[test]
+    fn a_fork_does_not_need_the_locks_of_its_parent() {
+        let first = OnceLock::new();
+        let _held = Process::find(&first, 1).dials.lock().unwrap();
+        let is_free = |id| Process::find(&first, id).dials.try_lock().is_ok();
+        assert_eq!([1, 2, 3, 1].map(is_free), [false, true, true, false]);
     }
 
     #[tokio::test]

@@ -6,22 +6,24 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use bytes::Bytes;
-use edgeward_client::api::{self, IssuePartitionRequest, IssuePartitionResponse};
+use edgeward_client::api::{Access, IssuePartitionRequest, IssuePartitionResponse};
 use edgeward_client::{BoxFuture, Client, Connector, Io, Partition, Tcp, Transaction};
+use edgeward_client::{Error, Fate, Reason, RequestId};
 use pyo3::prelude::*;
 use tokio::sync::oneshot;
 
-use crate::messages::{Object, give, give_response, raise, take, take_request};
-use crate::runner::{Runner, closed, duration};
+use crate::messages::{Object, give, give_response, raise, raise_as, take, take_request};
+use crate::runner::{Runner, Stop, closed, duration};
 use crate::streams::{Feed, State, Timers, Watch, state};
 use crate::transfers::{Transfer, raise_for_transfer};
+use crate::unforked::Unforked;
 
 /// A partition's keyspace and name.
 type Place = (String, Vec<u8>);
 
 #[pyclass(frozen, module = "edgeward._native")]
 pub(crate) struct Connection {
-    client: Mutex<Option<Client>>,
+    client: Unforked<Mutex<Option<Client>>>,
     runner: Arc<Runner>,
 }
 
@@ -63,12 +65,14 @@ impl Connection {
         let builder = if observer { builder.observer() } else { builder };
         let runner = Arc::new(Runner::new()?);
         let client = runner.wait(py, builder.connect())?.map_err(raise)?;
-        Ok(Self { client: Mutex::new(Some(client)), runner })
+        Ok(Self { client: Unforked::new(Mutex::new(Some(client))), runner })
     }
 
     fn close(&self) {
         self.runner.close();
-        self.client.lock().expect("nothing panics under it").take();
+        if let Ok(client) = self.client.get() {
+            client.lock().expect("nothing panics under it").take();
+        }
     }
 
     fn site(&self) -> PyResult<String> {
@@ -88,25 +92,48 @@ impl Connection {
         self.client()?.set_token(token).map_err(raise)
     }
 
+    /// A write that has no ID is given one, which `request` has before anything is sent.
     fn call<'py>(&self, request: &Object<'py>, timeout: Option<f64>) -> PyResult<Object<'py>> {
+        let (mut call, timeout) = (take_request(request)?, self.timeout(timeout)?);
         let (py, client, (sender, result)) = (request.py(), self.client()?, oneshot::channel());
-        let (request, timeout) = (take_request(request)?, self.timeout(timeout)?);
-        let call = async {
-            client.start(request, timeout, |result| drop(sender.send(result)));
-            result.await
+        let (is_read, given) = (call.access() == Access::Read, call.request_id_mut());
+        let is_first = given.as_ref().is_some_and(|id| id.is_empty());
+        let id = match given {
+            Some(given) if is_first => {
+                let id = identify(request)?;
+                *given = id.to_bytes();
+                Some(id)
+            }
+            given => given.and_then(|id| RequestId::parse(id).ok()),
         };
-        give_response(py, self.runner.wait(py, call)?.map_err(|_| closed())?.map_err(raise)?)
+        let answer = async {
+            let done = |result| drop(sender.send(result));
+            match is_first {
+                true => client.start_first(call, timeout, done),
+                false => client.start(call, timeout, done),
+            }
+            result.await.map_err(|_| Stop::Closed)
+        };
+        let stopped = |stop: Stop| if is_read { stop.into() } else { in_doubt(stop, id, "") };
+        let answer = self.runner.wait(py, answer).flatten().map_err(stopped)?;
+        give_response(py, answer.map_err(raise)?)
     }
 
     fn issue<'py>(&self, request: &Object<'py>, timeout: Option<f64>) -> PyResult<Object<'py>> {
         let (py, it) = (request.py(), take::<IssuePartitionRequest>(request)?);
-        let first = Transaction { actions: it.actions, ..Transaction::new() };
-        let issue = self.client()?.issue(it.keyspace, Duration::from_millis(it.lifetime_ms), first);
-        let mut issue = issue.prefix(it.prefix).birth_zone(it.zone).timeout(self.timeout(timeout)?);
-        if !it.request_id.is_empty() {
-            issue = issue.request_id(api::RequestId::parse(&it.request_id).map_err(raise)?);
-        }
-        let issued = self.runner.wait(py, issue.into_future())?.map_err(raise)?;
+        let (client, first) =
+            (self.client()?, Transaction { actions: it.actions, ..Transaction::new() });
+        let zone = if it.zone.is_empty() { client.zone() } else { it.zone.clone() };
+        let issue = client.issue(it.keyspace, Duration::from_millis(it.lifetime_ms), first);
+        let issue = issue.prefix(it.prefix).birth_zone(it.zone).timeout(self.timeout(timeout)?);
+        let (issue, id) = match it.request_id.is_empty() {
+            true => identify(request).map(|id| (issue.first_request_id(id), id))?,
+            false => RequestId::parse(&it.request_id)
+                .map(|id| (issue.request_id(id), id))
+                .map_err(raise)?,
+        };
+        let stopped = |stop| in_doubt(stop, Some(id), &format!("; its birth zone is {zone}"));
+        let issued = self.runner.wait(py, issue.into_future()).map_err(stopped)?.map_err(raise)?;
         let (partition, ends_at_ms) = (issued.partition.name().clone(), issued.ends_at_ms);
         give(py, &IssuePartitionResponse { partition, ends_at_ms, write: Some(issued.written) })
     }
@@ -205,7 +232,7 @@ impl Connection {
 impl Connection {
     fn client(&self) -> PyResult<Client> {
         self.runner.check()?;
-        self.client.lock().expect("nothing panics under it").clone().ok_or_else(closed)
+        self.client.get()?.lock().expect("nothing panics under it").clone().ok_or_else(closed)
     }
 
     fn partition(&self, (keyspace, name): Place) -> PyResult<Partition> {
@@ -215,4 +242,21 @@ impl Connection {
     fn timeout(&self, seconds: Option<f64>) -> PyResult<Duration> {
         seconds.map_or_else(|| Ok(self.client()?.timeout()), duration)
     }
+}
+
+/// Gives a write a fresh ID where Python can see it, whatever then interrupts the call.
+fn identify(request: &Object<'_>) -> PyResult<RequestId> {
+    let id = RequestId::generate();
+    request.setattr("request_id", id.to_string().as_bytes())?;
+    Ok(id)
+}
+
+/// The error of a write or a placement that has been sent, and is no longer waited for.
+fn in_doubt(stop: Stop, id: Option<RequestId>, more: &str) -> PyErr {
+    let Stop::Closed = stop else { return stop.into() };
+    let message = format!("the client was closed, so the outcome is unknown{more}");
+    let mut error = Error::new(Reason::Unreachable, message);
+    error.set_fate(Fate::Unknown);
+    error.request_id = id.map(|id| id.to_string()).unwrap_or_default();
+    raise_as("ClosedError", &error)
 }

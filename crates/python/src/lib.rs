@@ -8,6 +8,7 @@ mod messages;
 mod runner;
 mod streams;
 mod transfers;
+mod unforked;
 
 #[pyo3::pymodule]
 mod _native {

@@ -21,6 +21,13 @@ pub(crate) fn give<'py, M: Message + Name>(py: Python<'py>, message: &M) -> PyRe
     give_message(py, &dynamic(message))
 }
 
+pub(crate) fn give_all<'py, M: Message + Name>(
+    py: Python<'py>,
+    messages: &[M],
+) -> PyResult<Vec<Object<'py>>> {
+    messages.iter().map(|it| give(py, it)).collect()
+}
+
 pub(crate) fn give_response(py: Python<'_>, response: reply::Response) -> PyResult<Object<'_>> {
     let reply = dynamic(&Reply { response: Some(response), ..Reply::default() });
     let (field, value) = reply.fields().next().expect("only the response is set");
@@ -45,9 +52,13 @@ pub(crate) fn take_request(object: &Object<'_>) -> PyResult<call::Request> {
 /// The `EdgewardError` for an error.
 #[allow(clippy::needless_pass_by_value, reason = "it is given to `map_err`")]
 pub(crate) fn raise(error: Error) -> PyErr {
+    raise_as("EdgewardError", &error)
+}
+
+pub(crate) fn raise_as(class: &str, error: &Error) -> PyErr {
     Python::attach(|py| {
-        let class = |it| py.import("edgeward.errors")?.getattr("EdgewardError")?.call1((it,));
-        give(py, &error).and_then(class).map_or_else(|failure| failure, PyErr::from_value)
+        let class = |it| py.import("edgeward.errors")?.getattr(class)?.call1((it,));
+        give(py, error).and_then(class).map_or_else(|failure| failure, PyErr::from_value)
     })
 }
 

@@ -5,48 +5,58 @@ use std::sync::Arc;
 use edgeward_client::{self as client, TransferError};
 use pyo3::prelude::*;
 
-use crate::messages::raise;
+use crate::messages::{Object, raise};
 use crate::runner::Runner;
+use crate::unforked::Unforked;
 
 #[pyclass(frozen, module = "edgeward._native")]
 pub(crate) struct Transfer {
-    transfer: client::Transfer,
+    transfer: Unforked<client::Transfer>,
     runner: Arc<Runner>,
 }
 
 impl Transfer {
     pub(crate) fn new(transfer: client::Transfer, runner: &Arc<Runner>) -> Self {
-        Self { transfer, runner: runner.clone() }
+        Self { transfer: Unforked::new(transfer), runner: runner.clone() }
     }
 }
 
 #[pymethods]
 impl Transfer {
     #[getter]
-    fn id(&self) -> &str {
-        &self.transfer.id
+    fn id(&self) -> PyResult<&str> {
+        Ok(&self.transfer.get()?.id)
     }
 
     #[getter]
-    fn destination(&self) -> (&str, &[u8]) {
-        (self.transfer.destination.keyspace(), self.transfer.destination.name())
+    fn destination(&self) -> PyResult<(&str, &[u8])> {
+        let destination = &self.transfer.get()?.destination;
+        Ok((destination.keyspace(), destination.name()))
     }
 
     #[getter]
-    fn key(&self) -> &[u8] {
-        &self.transfer.key
+    fn key(&self) -> PyResult<&[u8]> {
+        Ok(&self.transfer.get()?.key)
     }
 
     #[getter]
-    fn value(&self) -> &[u8] {
-        &self.transfer.value
+    fn value(&self) -> PyResult<&[u8]> {
+        Ok(&self.transfer.get()?.value)
     }
 
     /// Delivers the item, unless somebody has. Another `key` gets past one that is in use.
     #[pyo3(signature = (*, key = None, timeout = None))]
-    fn finish(&self, py: Python<'_>, key: Option<Vec<u8>>, timeout: Option<f64>) -> PyResult<()> {
-        let key = key.map_or_else(|| self.transfer.key.clone(), Into::into);
-        let transfer = client::Transfer { key, ..self.transfer.clone() };
+    fn finish(
+        &self,
+        py: Python<'_>,
+        key: Option<Object<'_>>,
+        timeout: Option<f64>,
+    ) -> PyResult<()> {
+        let mut transfer = self.transfer.get()?.clone();
+        if let Some(key) = key {
+            let key = py.import("edgeward._units")?.call_method1("to_bytes", (key,))?;
+            transfer.key = key.extract::<Vec<u8>>()?.into();
+        }
         self.runner.wait_at_most(py, timeout, transfer.finish())?.map_err(raise_for_transfer)
     }
 }

@@ -10,6 +10,7 @@ from typing import cast
 
 from . import _native, messages
 from ._units import Bytes, to_bytes, to_ms
+from ._writes import with_fate, write
 from .messages import Action, WriteResponse
 from .partition import Partition
 from .streams import Feed, Timers
@@ -65,7 +66,7 @@ class Client:
             if (decider.keyspace, decider.name) not in places:
                 raise ValueError(f"{decider} has no part in the trade")
             request.decider = places.index((decider.keyspace, decider.name))
-        return cast(WriteResponse, self._connection.call(request, timeout))
+        return write(self._connection, request, timeout)
 
     def issue(
         self,
@@ -84,8 +85,12 @@ class Client:
         """
         request = messages.IssuePartitionRequest(keyspace, to_bytes(prefix), request_id.encode(), birth_zone)
         request.lifetime_ms, request.actions = to_ms(lifetime), list(actions)
-        issued = self._connection.issue(request, timeout)
-        return Issued(self.partition(keyspace, issued.partition), issued.ends_at_ms, cast(WriteResponse, issued.write))
+
+        def send() -> Issued:
+            it = self._connection.issue(request, timeout)
+            return Issued(self.partition(keyspace, it.partition), it.ends_at_ms, cast(WriteResponse, it.write))
+
+        return with_fate(request, send)
 
     def feed(self, keyspace: str, group: str, *, zones: Sequence[str] = (), lease: float = 10) -> Feed:
         """Joins a group that `edgeward keyspace alter` has added. `zones` takes only what is led in those."""
@@ -102,7 +107,7 @@ class Client:
         self._connection.set_token(token)
 
     def close(self) -> None:
-        """Ends its calls, watches and feeds, which then raise `RuntimeError`."""
+        """Ends its calls, watches and feeds, which then raise `RuntimeError`. A write's is an `EdgewardError` too."""
         self._connection.close()
 
     def __enter__(self) -> Client:

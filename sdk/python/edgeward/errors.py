@@ -23,6 +23,10 @@ class EdgewardError(Exception):
         return self.message
 
 
+class ClosedError(EdgewardError, RuntimeError):
+    """A write or a placement that was under way when its client was closed. Its fate is "unknown"."""
+
+
 class TransferError(Exception):
     """A transfer that did not finish. Its item is in exactly one partition."""
 

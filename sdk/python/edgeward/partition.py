@@ -5,6 +5,7 @@ from typing import TypedDict, cast
 
 from . import _native, messages, steps
 from ._units import Bytes, to_age, to_bound, to_bytes, to_ttl
+from ._writes import write
 from .messages import Action, Condition, Item, Location, WriteResponse
 from .streams import Snapshot, Watch
 
@@ -88,7 +89,7 @@ class Partition:
 
     def watch(self, prefix: Bytes = b"", *, after: int | None = None) -> Watch:
         """The changes after a version, such as a snapshot's, or else from when it is first read."""
-        return Watch(self._connection.watch(self._pair, to_bytes(prefix), after))
+        return Watch(self._connection.watch(self._pair, to_bytes(prefix), after), lambda: self.snapshot(prefix))
 
     def outcome(self, request_id: str, *, timeout: float | None = None) -> messages.OutcomeResponse:
         """What became of a write. If it is neither `written` nor `rejected`, it may yet be applied."""
@@ -100,11 +101,11 @@ class Partition:
     ) -> WriteResponse:
         request = messages.PutRequest(**self._at, key=to_bytes(key), value=to_bytes(value), ttl_ms=to_ttl(ttl))
         request.request_id = request_id.encode()
-        return cast(WriteResponse, self._connection.call(request, timeout))
+        return write(self._connection, request, timeout)
 
     def delete(self, key: Bytes, *, request_id: str = "", timeout: float | None = None) -> WriteResponse:
         request = messages.DeleteRequest(**self._at, request_id=request_id.encode(), key=to_bytes(key))
-        return cast(WriteResponse, self._connection.call(request, timeout))
+        return write(self._connection, request, timeout)
 
     def acknowledge(self, key: Bytes, actions: Iterable[Action] = (), *, timeout: float | None = None) -> bool:
         """Removes the timer with this key and does the actions, if it is still there. Gives whether it was."""
@@ -121,7 +122,7 @@ class Partition:
         """If every condition holds, does the actions, all or none. Otherwise `applied` is false."""
         request = self.part(actions, when=when)
         request.request_id = request_id.encode()
-        return cast(WriteResponse, self._connection.call(request, timeout))
+        return write(self._connection, request, timeout)
 
     def part(self, actions: Iterable[Action], *, when: Iterable[Condition] = ()) -> messages.TransactRequest:
         """This partition's part of a `Client.trade`. It sends nothing."""
@@ -130,12 +131,12 @@ class Partition:
     def destroy(self, *, request_id: str = "", timeout: float | None = None) -> WriteResponse:
         """Removes every key."""
         request = messages.DeletePartitionRequest(**self._at, request_id=request_id.encode())
-        return cast(WriteResponse, self._connection.call(request, timeout))
+        return write(self._connection, request, timeout)
 
     def expire(self, ttl: float | None, *, request_id: str = "", timeout: float | None = None) -> WriteResponse:
         """Destroys the partition after `ttl`. `None` cancels that."""
         request = messages.ExpirePartitionRequest(**self._at, request_id=request_id.encode(), ttl_ms=to_ttl(ttl))
-        return cast(WriteResponse, self._connection.call(request, timeout))
+        return write(self._connection, request, timeout)
 
     def create(self, site: str, *, timeout: float | None = None) -> Location:
         """Creates the partition, led at `site`, unless it exists."""

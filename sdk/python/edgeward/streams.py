@@ -1,9 +1,12 @@
-"""The changes of one partition, those of a whole keyspace, and a queue's timers."""
+"""The changes of one partition, those of a whole keyspace, and a queue's timers.
+
+Python runs signals' handlers just after a call, which would lose its result, but not after an unpacking or an assignment.
+So whatever takes a change or a timer for good is one of those two.
+"""
 
 from __future__ import annotations
 
-import threading
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 
 from . import _native
@@ -36,41 +39,42 @@ class Watch:
     It waits out every passing failure. After the reason "changes_gone", call `restart`.
     """
 
-    def __init__(self, native: _native.Watch) -> None:
-        self._native = native
+    def __init__(self, native: _native.Watch, snapshot: Callable[[], Snapshot]) -> None:
+        self._native, self._snapshot = native, snapshot
 
     def next(self, *, timeout: float | None = None) -> WatchResponse:
-        """The next changes, or a progress mark with none. A `TimeoutError` loses nothing."""
-        return self._native.next(timeout)
+        """The next changes, or a progress mark with none. A `TimeoutError` or an interruption loses nothing."""
+        [response] = map(self._native.next, [timeout])
+        return response
 
     def restart(self) -> Snapshot:
         """Takes a snapshot of the watched keys, and goes on from there."""
-        return Snapshot(*self._native.restart())
+        snapshot = self._snapshot()
+        self._native.after = snapshot.version
+        return snapshot
 
     def __iter__(self) -> Iterator[Change]:
-        while True:
-            yield from self.next().changes
+        """The changes one by one. Another loop, or `next`, goes on where this one has stopped."""
+        return self._native
 
 
 class Feed:
     """One consumer. Its group gets every change at least once, in order within each partition."""
 
     def __init__(self, native: _native.Feed) -> None:
-        self._native, self._turn = native, threading.Lock()
-        self._last: list[FeedRecord] | None = None
+        self._native = native
+        self._last: tuple[int, list[FeedRecord]] = (0, [])
 
     def next(self, *, timeout: float | None = None) -> list[FeedRecord]:
         """The next batch. The last one comes again, unless `ack` was called. A `TimeoutError` loses nothing."""
-        with self._turn:
-            self._last = None
-            self._last = self._native.next(timeout)
-            return self._last
+        self._last = last = self._native.next(timeout)
+        return last[1]
 
     def ack(self, batch: list[FeedRecord]) -> None:
         """Says that the last batch has been dealt with. An earlier one comes again, so give each thread its own feed."""
-        with self._turn:
-            if batch is self._last:
-                self._native.ack()
+        number, last = self._last
+        if batch is last:
+            self._native.ack(number)
 
     def close(self) -> None:
         """Waits a moment for the nodes to hear what was acknowledged, and gives the rest back to the group."""
@@ -97,16 +101,16 @@ class Timers:
         self._native = native
 
     def next(self, *, timeout: float | None = None) -> list[Timer]:
-        """The next batch. A `TimeoutError` loses nothing."""
-        return self._native.next(timeout)
+        """The next batch. A `TimeoutError` or an interruption loses nothing."""
+        [batch] = map(self._native.next, [timeout])
+        return batch
 
     def close(self) -> None:
         """Gives back the timers that `next` has yet to return."""
         self._native.close()
 
     def __iter__(self) -> Iterator[Timer]:
-        while True:
-            yield from self.next()
+        return self._native
 
     def __enter__(self) -> Timers:
         return self

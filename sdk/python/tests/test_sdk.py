@@ -96,6 +96,11 @@ class Sdk(unittest.TestCase):
             self.at.transfer("k", self.client.partition("local", "other"), "k")
         self.assertEqual(pickle.loads(pickle.dumps(missing.exception)).kind, "missing")
 
+    def test_a_transfer_takes_another_key_as_text(self) -> None:
+        self.at.put("sword", "+2")
+        self.at.begin_transfer(self.at.get("sword"), self.at, "moved").finish(key="é")
+        self.assertEqual(self.at.get("é").value, b"+2")
+
     def test_a_batch_comes_again_until_it_is_acknowledged(self) -> None:
         command("keyspace", "create", "fed", "--f-d", "0", "--f-z", "0")
         command("keyspace", "alter", "fed", "--feed", "tools")

@@ -3,6 +3,7 @@
 
 import { routeOf } from "./dispatch/call.js";
 import { EdgewardError, refused } from "./errors.js";
+import { randomNumber } from "./request-id.js";
 import type { Session } from "./session.js";
 import type { FeedRecord } from "./types.js";
 import { STEP_TIMEOUT_MS, persist } from "./watch.js";
@@ -40,7 +41,7 @@ export async function* feed(
   if (leaseMs !== undefined && !(leaseMs >= 1)) throw new RangeError("leaseMs is not a time");
   const closing = new AbortController();
   const signal = given ? AbortSignal.any([given, closing.signal]) : closing.signal;
-  const consumer = Math.floor(Math.random() * Number.MAX_SAFE_INTEGER);
+  const consumer = randomNumber();
   /** The nodes that it asks, each with the receipt that it may have yet to get. */
   const receipts = new Map<number, Uint8Array | undefined>();
   const answers: (Answer | { error: unknown })[] = [];

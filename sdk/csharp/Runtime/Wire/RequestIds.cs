@@ -1,48 +1,25 @@
 using System;
-using System.Security.Cryptography;
 
 namespace Edgeward.Wire
 {
-    /// <summary>Makes request IDs, which are UUIDv7s as text.</summary>
+    /// <summary>
+    /// Makes request IDs, which are UUIDv7s as text. The random bits of each come from the system, by way of a new
+    /// <see cref="Guid"/>, since each copy of an image of the process would use the same pool or generator.
+    /// </summary>
     internal static class RequestIds
     {
-        private const int RandomBytes = 10;
-
-        private static readonly RandomNumberGenerator Generator = RandomNumberGenerator.Create();
-
-        /// <summary>Random bytes are drawn in bulk, since each draw is a system call. It is its own lock.</summary>
-        private static readonly byte[] Pool = new byte[64 * RandomBytes];
-
-        private static int s_used = Pool.Length;
-
         /// <summary>A random number other than zero, by which a partition knows a repeat of a move or a pin.</summary>
-        public static long CreateMoveId()
-        {
-            var bytes = new byte[sizeof(long)];
-            lock (Pool) Generator.GetBytes(bytes);
-            return BitConverter.ToInt64(bytes, 0) | 1;
-        }
+        public static long CreateMoveId() => BitConverter.ToInt64(Guid.NewGuid().ToByteArray(), 8) | 1;
 
         public static string Create(DateTimeOffset now)
         {
             long time = now.ToUnixTimeMilliseconds();
-            Guid id;
-            lock (Pool)
-            {
-                if (s_used == Pool.Length)
-                {
-                    Generator.GetBytes(Pool);
-                    s_used = 0;
-                }
-                int at = s_used;
-                s_used += RandomBytes;
-                short version = (short)(0x7000 | (Pool[at] & 0x0f) << 8 | Pool[at + 1]);
-                byte variant = (byte)(0x80 | Pool[at + 2] & 0x3f);
-                id = new Guid(
-                    unchecked((int)(time >> 16)), unchecked((short)time), version, variant,
-                    Pool[at + 3], Pool[at + 4], Pool[at + 5], Pool[at + 6], Pool[at + 7], Pool[at + 8], Pool[at + 9]);
-            }
-            return id.ToString();
+            byte[] random = Guid.NewGuid().ToByteArray();
+            short version = (short)(0x7000 | (random[0] & 0x0f) << 8 | random[1]);
+            // The ninth byte has the variant already.
+            return new Guid(
+                unchecked((int)(time >> 16)), unchecked((short)time), version,
+                random[8], random[9], random[10], random[11], random[12], random[13], random[14], random[15]).ToString();
         }
     }
 }

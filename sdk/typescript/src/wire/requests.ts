@@ -2,6 +2,7 @@
 
 import type { Bytes } from "../bytes.js";
 import { EdgewardError, refused } from "../errors.js";
+import { randomNumber } from "../request-id.js";
 import type { Action, Condition } from "../transaction.js";
 import type { Freshness, Range } from "../types.js";
 import * as wire from "./messages.js";
@@ -138,7 +139,7 @@ export const locate = ({ keyspace, name }: Address) =>
   request({ locate: { keyspace, partition: name } });
 
 /** It lets the partition refuse a repeated attempt that would undo a later move or pin. */
-const newMoveId = () => 1 + Math.floor(Math.random() * 2 ** 52);
+const newMoveId = randomNumber;
 
 export const move = ({ keyspace, name }: Address, site: string) =>
   request({ move: { keyspace, partition: name, site, moveId: newMoveId() } });
