@@ -147,6 +147,7 @@ Older entries use older words. [The usual names](usual-names.md) lists what each
 - [Transfer tickets](transfer-tickets.md): moving an item between partitions exactly once. The next entry overturns it.
 - [Transfers are trades](transfers-by-trade.md): one way for an item to cross, and what becomes of parcels whose ends are gone or copied.
 - [Retries and transfers in two SDKs](sdk-retries-and-transfers.md): testing that a library neither doubles nor loses a write.
+- [Leaving a site that is cut off](cut-sites.md): a node that is the last resort, and players who doubt.
 
 ## Operating
 

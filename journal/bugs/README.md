@@ -439,3 +439,7 @@ Checks that were wrong, too kind, or dependent on timing.
 - [Dead keepers hold up a move between live zones](a-move-that-keepers-hold-up.md). Open.
 - [One request ID paid twice](one-id-paid-twice.md).
 - [A restore waited for a registry](a-registry-taken-back-under-a-restore.md) whose creation its own write had taken back.
+- [Forked workers made the same request IDs](forks-that-drew-the-same-numbers.md).
+- [Python let go of changes, and of writes' fates, too soon](python-let-go-too-soon.md).
+- [Clients stayed at a site that could not serve them](a-site-without-its-uplink.md).
+- [`edgeward feed` and `edgeward timers` ended wrongly](how-a-consumer-command-ends.md).

@@ -80,6 +80,9 @@ type call struct {
 	inDoubt int
 	// Whether the budget has paid for a retry. A hedge is none.
 	wasRetried bool
+	// Whether a node has answered any attempt, and when the last began.
+	wasAnswered bool
+	sentAt      time.Time
 	// The last error that a node gave.
 	verdict *Error
 
@@ -237,8 +240,15 @@ func (c *call) beginAttempt(now time.Time, roundTrip time.Duration) (timeout tim
 // tag is that of the latest attempt.
 func (c *call) tag() uint64 { return c.serial<<attemptBits | uint64(c.attempts)%(1<<attemptBits) }
 
+// isForsaken reports whether it must be retried even if the budget is empty, since no node has answered it.
+// That waits a while, as a node that is only starved will answer, and free copies would starve it further.
+func (c *call) isForsaken(now time.Time) bool {
+	return !c.wasAnswered && now.Sub(c.sentAt) >= min(patience, c.cutoff().Sub(c.sentAt)/2)
+}
+
 // noteError records that any one of the attempts has failed.
 func (c *call) noteError(err *Error) {
+	c.wasAnswered = true
 	if c.verdict = err; err.Fate != ErrUnknownOutcome && c.inDoubt > 0 {
 		c.inDoubt--
 	}

@@ -52,6 +52,7 @@ type step struct {
 	Leader, Successor              *uint32
 	Error, Refuse                  *scriptedError
 	Silent, Avoid, Slow, Receiving *bool
+	CutOff                         *bool `json:"cut_off"`
 	Room                           *uint64
 	DestinationLimit               *uint32 `json:"destination_limit"`
 	MaxWait                        *uint32 `json:"max_wait_ms"`
@@ -321,6 +322,7 @@ type scriptedNode struct {
 	stream *scriptedStream
 
 	silent, avoid, slow, receiving bool
+	cutOff                         bool
 	callLimit, demand              uint64
 	destinationLimit               uint32
 	maxWaitMs, minTimeMs           uint32
@@ -390,7 +392,7 @@ func (n *scriptedNode) say(pong bool, replies ...*pb.Reply) {
 	if n.stream != nil && !n.silent {
 		n.stream.hasOpened = true
 		n.stream.out <- &pb.ReplyBatch{
-			Replies: replies, Pong: pong, Avoid: n.avoid, Slow: n.slow, CallLimit: n.callLimit, MaxWaitMs: n.maxWaitMs,
+			Replies: replies, Pong: pong, Avoid: n.avoid, Slow: n.slow, CutOff: n.cutOff, CallLimit: n.callLimit, MaxWaitMs: n.maxWaitMs,
 			Receiving: n.receiving, MinTimeMs: n.minTimeMs, DestinationLimit: n.destinationLimit, Down: n.down,
 		}
 	}
@@ -398,6 +400,7 @@ func (n *scriptedNode) say(pong bool, replies ...*pb.Reply) {
 
 func (n *scriptedNode) set(s step) {
 	wasSilent := n.silent
+	n.cutOff = *cmp.Or(s.CutOff, &n.cutOff)
 	n.silent, n.avoid, n.slow = *cmp.Or(s.Silent, &n.silent), *cmp.Or(s.Avoid, &n.avoid), *cmp.Or(s.Slow, &n.slow)
 	n.maxWaitMs, n.minTimeMs = *cmp.Or(s.MaxWait, &n.maxWaitMs), *cmp.Or(s.MinTime, &n.minTimeMs)
 	n.receiving = *cmp.Or(s.Receiving, &n.receiving)

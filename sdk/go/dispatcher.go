@@ -145,7 +145,16 @@ func (d *dispatcher) handleTimer(c *call) {
 	case c.place != sent:
 		d.giveUp(now, c)
 	case !d.hedge(now, c, needMedium):
+		d.doubt(now, c.stream)
 		c.hedgeAt(now, now.Add(budgetPause()))
+	}
+}
+
+// doubt notes that a call has had no service through a stream. A player has no other to try, and so
+// looks for one, unless its link is so slow that every call is late.
+func (d *dispatcher) doubt(now time.Time, s *stream) {
+	if d.routes.seat != nil && d.routes.home[s.link.node] != nil && !now.Before(d.linkSlowUntil) {
+		d.routes.seat.doubt(now, s)
 	}
 }
 
@@ -291,6 +300,13 @@ func (d *dispatcher) route(now time.Time, c *call) {
 	}
 	c.destination = destination{c.keyspace, way}
 	s := d.routes.choose(c.hash, leader, c.leaving, nil)
+	if c.verdict != nil && c.verdict.Reason == ErrUnavailable {
+		// A few partitions can be served only on the far side of a cut.
+		node, _, known := d.leaders.get(c.hash)
+		if l := d.routes.home[node]; known && l != nil && l != c.leaving && l.standing() == cutOff {
+			s = l.stream
+		}
+	}
 	if s == nil {
 		d.park(now, c)
 		return
@@ -343,7 +359,19 @@ func (d *dispatcher) rest(c *call) {
 }
 
 // chooseAgain lets every parked or held call choose its node again, the oldest first.
+// So do those that a node which is cut off may never answer.
 func (d *dispatcher) chooseAgain(now time.Time) {
+	for s := range d.routes.streams() {
+		if !s.isCutOff() || d.routes.bestStanding() > slow {
+			continue
+		}
+		for _, c := range slices.Collect(maps.Keys(s.awaited)) {
+			if now.Before(c.cutoff()) {
+				d.rest(c)
+				d.retry(now, c)
+			}
+		}
+	}
 	waiting := slices.Collect(maps.Keys(d.parked))
 	for s := range d.routes.streams() {
 		waiting = append(waiting, s.movable(now)...)
@@ -378,6 +406,9 @@ func (d *dispatcher) hedgeTarget(now time.Time, c *call, late *stream, need need
 	isClear := func(s *stream) bool { return s != late && s.isClear() }
 	_, leader := d.approach(c)
 	s := d.routes.choose(c.hash, leader, late.link, isClear)
+	if s != nil && s.isCutOff() && !late.isCutOff() {
+		s = nil
+	}
 	if s == nil || !d.budget.spend(now, need) {
 		return nil
 	}
@@ -395,7 +426,7 @@ func (d *dispatcher) retry(now time.Time, c *call) {
 	case left <= 0:
 		d.giveUp(now, c)
 	// A watch has one step under way at a time, so its retries cannot multiply.
-	case c.kind == kindWatch || d.budget.spend(now, need):
+	case c.kind == kindWatch || d.budget.spend(now, need) || c.isForsaken(now):
 		d.stats.Retries++
 		c.since, c.wasRetried = now, c.kind != kindWatch
 		d.route(now, c)
@@ -412,6 +443,9 @@ func (d *dispatcher) noteReply(now time.Time, s *stream, reply *pb.Reply) {
 	if leader := leaderIn(reply); leader != nil {
 		d.leaders.set(c.hash, *leader, *cmp.Or(reply.Successor, leader))
 		d.routes.noteLeader(*leader)
+	}
+	if reply.Response != nil && reply.GetError() == nil {
+		s.servedAt = now
 	}
 	if reply.More {
 		if c.push != nil {
@@ -436,6 +470,9 @@ func (d *dispatcher) noteReply(now time.Time, s *stream, reply *pb.Reply) {
 	}
 	d.rest(c)
 	isFinal := err.Fate == ErrRefused || err.Reason == ErrRequestIDExpired || err.Reason == ErrRequestIDFromFuture
+	if err.Reason == ErrUnavailable || err.Reason == ErrTimedOut {
+		d.doubt(now, s)
+	}
 	if err.Reason == ErrOverloaded {
 		d.stats.Overloads++
 		// Another node would only forward to the same overloaded leader.

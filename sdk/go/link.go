@@ -23,8 +23,10 @@ type standing int
 
 const (
 	good standing = iota
-	// It has said that it is slower than its peers. It is the worst that is usable.
+	// It has said that it is slower than its peers.
 	slow
+	// It has said so, or a player doubts it. It is used only for want of any other.
+	cutOff
 	// It speaks, but has asked to be avoided.
 	avoided
 	unreachable
@@ -54,6 +56,8 @@ func (l *link) standing() standing {
 		return unreachable
 	case s.avoid:
 		return avoided
+	case s.isCutOff():
+		return cutOff
 	case s.slow:
 		return slow
 	default:

@@ -162,12 +162,13 @@ func (r *router) stop(links []*link) {
 }
 
 // redialAvoided ends the idle streams of nodes that ask to be avoided, since their address may lead to another node next time.
+// If a seed carries the stream, that is the only way to leave a node that is cut off, too.
 func (r *router) redialAvoided() {
 	d := r.dispatcher
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	for _, l := range d.routes.inReach() {
-		if l.standing() == avoided && !l.isBusy() {
+		if l.standing() == avoided && !l.isBusy() || r.detour != nil && l.stream != nil && l.stream.isCutOff() {
 			r.stop([]*link{l})
 			l.failures++
 		}

@@ -45,6 +45,7 @@ const (
 	flawSlow
 	flawFar
 	flawSameNode
+	flawCutOff
 	flawUnusable
 )
 
@@ -53,8 +54,11 @@ const (
 func (r *routes) choose(hash uint64, leader, leaving *link, accept func(*stream) bool) (best *stream) {
 	fewest := flawUnusable
 	isFlawless := func(l *link, flaws int) bool {
-		if l.standing() > slow || accept != nil && !accept(l.stream) {
+		if l.standing() > cutOff || accept != nil && !accept(l.stream) {
 			return false
+		}
+		if l.stream.isCutOff() {
+			flaws |= flawCutOff
 		}
 		if l.stream.slow {
 			flaws |= flawSlow

@@ -36,6 +36,8 @@ type stream struct {
 	// The calls whose latest attempt is here, and how many of them are watches.
 	awaited map[*call]struct{}
 	watches int
+	// When a call last succeeded here, and until when a player doubts it. That is zero if it does not.
+	servedAt, doubtedUntil time.Time
 
 	outbox outbox
 	// Tells the writer that the outbox has something.
@@ -54,6 +56,7 @@ type advice struct {
 	destinationLimit int
 	maxWait, minTime time.Duration
 	avoid, slow      bool
+	cutOff           bool
 }
 
 func (s *stream) hasEnded() bool { return s.ctx.Err() != nil }
@@ -64,6 +67,13 @@ func (s *stream) isStalled() bool { return s.keepalive.suspicion != sound }
 func (s *stream) hasRoom() bool { return s.held.holdsNone() && s.maySend() }
 
 func (s *stream) isClear() bool { return !s.isStalled() && s.hasRoom() }
+
+func (s *stream) isCutOff() bool { return s.cutOff || !s.doubtedUntil.IsZero() }
+
+// isDoubtful reports whether it has served nothing lately, though it is neither busy nor late.
+func (s *stream) isDoubtful(now time.Time) bool {
+	return s.maxWait == 0 && s.minTime == 0 && s.isClear() && !s.isCutOff() && now.Sub(s.servedAt) >= unserved
+}
 
 func (s *stream) holdsCalls() bool { return !s.held.holdsNone() || !s.deferred.isEmpty() }
 
@@ -88,7 +98,7 @@ func (s *stream) maySend() bool { return s.limit() == math.MaxInt }
 // limit lets a call be sent now if fewer than this many for its destination are awaited.
 func (s *stream) limit() int {
 	switch {
-	case s.outbox.isFull() || s.link.standing() > slow:
+	case s.outbox.isFull() || s.link.standing() > cutOff:
 		return 0
 	case s.sent < s.callLimit:
 		return math.MaxInt
@@ -150,7 +160,7 @@ func (s *stream) send(now time.Time, c *call) {
 		c.verdict = s.noRoom()
 	}
 	timeout := c.beginAttempt(now, s.keepalive.roundTrip)
-	c.place, s.awaited[c] = sent, struct{}{}
+	c.place, c.sentAt, s.awaited[c] = sent, now, struct{}{}
 	s.held.countAwaited(c.destination, 1)
 	if s.sent++; c.kind == kindWatch {
 		s.watches++
@@ -179,7 +189,7 @@ func (s *stream) excess(now time.Time) []*call {
 }
 
 func (s *stream) noteAdvice(batch *pb.ReplyBatch) {
-	s.advice = advice{batch.CallLimit, int(batch.DestinationLimit), fromMillis(batch.MaxWaitMs), fromMillis(batch.MinTimeMs), batch.Avoid, batch.Slow}
+	s.advice = advice{batch.CallLimit, int(batch.DestinationLimit), fromMillis(batch.MaxWaitMs), fromMillis(batch.MinTimeMs), batch.Avoid, batch.Slow, batch.CutOff}
 }
 
 func (s *stream) noteSent(now time.Time, bytes int) {

@@ -1,165 +1,167 @@
 // Generated from sdk/typescript by `npm run bundle`.
-var mt=new TextEncoder,Ws=new TextDecoder("utf-8",{fatal:!0,ignoreBOM:!0}),yt=56320,wt=/([\udc80-\udcff])/u;function S(s){
-if(typeof s=="string")return s;try{return Ws.decode(s)}catch{return Array.from(s,t=>String.fromCharCode(t<128?t:yt+t)).join(
+var mt=new TextEncoder,Ys=new TextDecoder("utf-8",{fatal:!0,ignoreBOM:!0}),yt=56320,wt=/([\udc80-\udcff])/u;function E(s){
+if(typeof s=="string")return s;try{return Ys.decode(s)}catch{return Array.from(s,t=>String.fromCharCode(t<128?t:yt+t)).join(
 "")}}function xt(s){if(typeof s!="string")return s;if(!wt.test(s))return mt.encode(s);let e=s.split(wt);return Uint8Array.
-from(e.flatMap((t,n)=>n%2?t.charCodeAt(0)-yt:[...mt.encode(t)]))}var q=new Uint8Array;var L={equal:0,not_equal:1,less:2,less_or_equal:3,greater:4,greater_or_equal:5},P={change:0,gap:1,restored:2,replaced:3,
-state:4,settings:5},St={unknown:0,retry:1,refused:2},ae={put:0,deleted:1,partition_deleted:2},U={unspecified:0,overloaded:1,
+from(e.flatMap((t,n)=>n%2?t.charCodeAt(0)-yt:[...mt.encode(t)]))}var C=new Uint8Array;var L={equal:0,not_equal:1,less:2,less_or_equal:3,greater:4,greater_or_equal:5},P={change:0,gap:1,restored:2,replaced:3,
+state:4,settings:5},St={unknown:0,retry:1,refused:2},ae={put:0,deleted:1,partition_deleted:2},$={unspecified:0,overloaded:1,
 not_serving:2,unavailable:3,timed_out:4,too_many_watches:5,unreachable:6,too_many_connections:7,not_placed:8,contended:9,
 bad_token:10,token_expired:11,token_revoked:12,forbidden:13,no_such_keyspace:20,no_such_partition:21,no_such_site:22,no_such_route:23,
 keyspace_exists:24,cannot_place:25,overtaken:26,pinned:27,catalog_full:28,unsafe_change:29,no_such_group:56,malformed:30,
 bad_name:31,empty_key:32,key_too_large:33,value_too_large:34,too_many_steps:35,transaction_too_large:36,request_too_large:37,
 partition_full:38,not_an_integer:39,overflow:40,results_full:41,bad_request_id:50,request_id_reused:51,request_id_from_future:52,
-request_id_expired:53,changes_gone:54,finished:55};var Et=1;function kt(s,e){return s.text(1,e.token),s.text(2,e.site),s.bool(3,e.inParts),s}function Ue(s,e){for(let t of e.
-calls??[])s.message(1,()=>ce(s,t));return s.bool(2,e.ping),s.uint(3,e.demand),s}function _t(s,e){return s.text(1,e.keyspace),
+request_id_expired:53,changes_gone:54,finished:55};var Et=1;function kt(s,e){return s.text(1,e.token),s.text(2,e.site),s.bool(3,e.inParts),s}function He(s,e){for(let t of e.
+calls??[])s.message(1,()=>ce(s,t));return s.bool(2,e.ping),s.uint(3,e.demand),s}function bt(s,e){return s.text(1,e.keyspace),
 s.bytes(2,e.partition),s.bytes(3,e.key),s.bytes(4,e.value),s.uint64(5,e.version),s.text(6,e.sourceKeyspace),s.bytes(7,e.
-sourceKey),s}function ce(s,e){return s.uint(1,e.tag),s.uint32(2,e.timeoutMs),"get"in e&&s.message(3,()=>Ys(s,e.get)),"pu\
-t"in e&&s.message(4,()=>Xs(s,e.put)),"delete"in e&&s.message(5,()=>Zs(s,e.delete)),"scan"in e&&s.message(6,()=>Js(s,e.scan)),
-"transact"in e&&s.message(7,()=>bt(s,e.transact)),"outcome"in e&&s.message(8,()=>Qs(s,e.outcome)),"watch"in e&&s.message(
-9,()=>en(s,e.watch)),"createPartition"in e&&s.message(10,()=>tn(s,e.createPartition)),"deletePartition"in e&&s.message(11,
-()=>sn(s,e.deletePartition)),"expirePartition"in e&&s.message(12,()=>nn(s,e.expirePartition)),"locate"in e&&s.message(13,
-()=>rn(s,e.locate)),"move"in e&&s.message(14,()=>on(s,e.move)),"pin"in e&&s.message(15,()=>an(s,e.pin)),"count"in e&&s.message(
-20,()=>cn(s,e.count)),"issuePartition"in e&&s.message(17,()=>dn(s,e.issuePartition)),"trade"in e&&s.message(21,()=>un(s,
-e.trade)),"feed"in e&&s.message(22,()=>hn(s,e.feed)),s.bool(16,e.trace),s}function Ys(s,e){return s.text(1,e.keyspace),s.
-bytes(2,e.partition),s.bytes(3,e.key),s.uint32(4,e.maxAgeMs),s.uint64(5,e.atLeast),s}function Xs(s,e){return s.text(1,e.
-keyspace),s.bytes(2,e.partition),s.bytes(3,e.requestId),s.bytes(4,e.key),s.bytes(5,e.value),s.uint(6,e.ttlMs),s}function Zs(s,e){
-return s.text(1,e.keyspace),s.bytes(2,e.partition),s.bytes(3,e.requestId),s.bytes(4,e.key),s}function Js(s,e){return s.text(
+sourceKey),s}function ce(s,e){return s.uint(1,e.tag),s.uint32(2,e.timeoutMs),"get"in e&&s.message(3,()=>Xs(s,e.get)),"pu\
+t"in e&&s.message(4,()=>Zs(s,e.put)),"delete"in e&&s.message(5,()=>Js(s,e.delete)),"scan"in e&&s.message(6,()=>Qs(s,e.scan)),
+"transact"in e&&s.message(7,()=>_t(s,e.transact)),"outcome"in e&&s.message(8,()=>en(s,e.outcome)),"watch"in e&&s.message(
+9,()=>tn(s,e.watch)),"createPartition"in e&&s.message(10,()=>sn(s,e.createPartition)),"deletePartition"in e&&s.message(11,
+()=>nn(s,e.deletePartition)),"expirePartition"in e&&s.message(12,()=>rn(s,e.expirePartition)),"locate"in e&&s.message(13,
+()=>on(s,e.locate)),"move"in e&&s.message(14,()=>an(s,e.move)),"pin"in e&&s.message(15,()=>cn(s,e.pin)),"count"in e&&s.message(
+20,()=>dn(s,e.count)),"issuePartition"in e&&s.message(17,()=>un(s,e.issuePartition)),"trade"in e&&s.message(21,()=>hn(s,
+e.trade)),"feed"in e&&s.message(22,()=>fn(s,e.feed)),s.bool(16,e.trace),s}function Xs(s,e){return s.text(1,e.keyspace),s.
+bytes(2,e.partition),s.bytes(3,e.key),s.uint32(4,e.maxAgeMs),s.uint64(5,e.atLeast),s}function Zs(s,e){return s.text(1,e.
+keyspace),s.bytes(2,e.partition),s.bytes(3,e.requestId),s.bytes(4,e.key),s.bytes(5,e.value),s.uint(6,e.ttlMs),s}function Js(s,e){
+return s.text(1,e.keyspace),s.bytes(2,e.partition),s.bytes(3,e.requestId),s.bytes(4,e.key),s}function Qs(s,e){return s.text(
 1,e.keyspace),s.bytes(2,e.partition),s.bytes(3,e.start),s.optionalBytes(4,e.end),s.bytes(5,e.prefix),s.uint32(6,e.limit),
-s.bool(7,e.reverse),s.uint32(8,e.maxAgeMs),s.uint64(9,e.atLeast),s}function bt(s,e){s.text(1,e.keyspace),s.bytes(2,e.partition),
-s.bytes(3,e.requestId);for(let t of e.conditions??[])s.message(4,()=>fn(s,t));for(let t of e.actions??[])s.message(5,()=>vt(
-s,t));return s}function Qs(s,e){return s.text(1,e.keyspace),s.bytes(2,e.partition),s.bytes(3,e.requestId),s}function en(s,e){
-return s.text(1,e.keyspace),s.bytes(2,e.partition),s.bytes(3,e.prefix),s.uint64(4,e.after),s.uint32(5,e.credit),s}function tn(s,e){
-return s.text(1,e.keyspace),s.bytes(2,e.partition),s.text(3,e.site),s}function sn(s,e){return s.text(1,e.keyspace),s.bytes(
-2,e.partition),s.bytes(3,e.requestId),s}function nn(s,e){return s.text(1,e.keyspace),s.bytes(2,e.partition),s.bytes(3,e.
-requestId),s.uint(4,e.ttlMs),s}function rn(s,e){return s.text(1,e.keyspace),s.bytes(2,e.partition),s}function on(s,e){return s.
-text(1,e.keyspace),s.bytes(2,e.partition),s.text(3,e.site),s.uint(4,e.moveId),s}function an(s,e){return s.text(1,e.keyspace),
-s.bytes(2,e.partition),"site"in e&&s.text(3,e.site),s.uint(4,e.moveId),s}function cn(s,e){return s.text(1,e.keyspace),s.
+s.bool(7,e.reverse),s.uint32(8,e.maxAgeMs),s.uint64(9,e.atLeast),s}function _t(s,e){s.text(1,e.keyspace),s.bytes(2,e.partition),
+s.bytes(3,e.requestId);for(let t of e.conditions??[])s.message(4,()=>ln(s,t));for(let t of e.actions??[])s.message(5,()=>vt(
+s,t));return s}function en(s,e){return s.text(1,e.keyspace),s.bytes(2,e.partition),s.bytes(3,e.requestId),s}function tn(s,e){
+return s.text(1,e.keyspace),s.bytes(2,e.partition),s.bytes(3,e.prefix),s.uint64(4,e.after),s.uint32(5,e.credit),s}function sn(s,e){
+return s.text(1,e.keyspace),s.bytes(2,e.partition),s.text(3,e.site),s}function nn(s,e){return s.text(1,e.keyspace),s.bytes(
+2,e.partition),s.bytes(3,e.requestId),s}function rn(s,e){return s.text(1,e.keyspace),s.bytes(2,e.partition),s.bytes(3,e.
+requestId),s.uint(4,e.ttlMs),s}function on(s,e){return s.text(1,e.keyspace),s.bytes(2,e.partition),s}function an(s,e){return s.
+text(1,e.keyspace),s.bytes(2,e.partition),s.text(3,e.site),s.uint(4,e.moveId),s}function cn(s,e){return s.text(1,e.keyspace),
+s.bytes(2,e.partition),"site"in e&&s.text(3,e.site),s.uint(4,e.moveId),s}function dn(s,e){return s.text(1,e.keyspace),s.
 bytes(2,e.partition),s.bytes(3,e.start),s.optionalBytes(4,e.end),s.bytes(5,e.prefix),s.uint32(6,e.maxAgeMs),s.uint64(7,e.
-atLeast),s}function dn(s,e){s.text(1,e.keyspace),s.bytes(2,e.prefix),s.bytes(3,e.requestId),s.text(4,e.zone),s.uint(5,e.
-lifetimeMs);for(let t of e.actions??[])s.message(6,()=>vt(s,t));return s}function un(s,e){s.bytes(1,e.requestId);for(let t of e.
-parts??[])s.message(2,()=>bt(s,t));return s.uint32(3,e.decider),s}function hn(s,e){return s.text(1,e.keyspace),s.text(2,
+atLeast),s}function un(s,e){s.text(1,e.keyspace),s.bytes(2,e.prefix),s.bytes(3,e.requestId),s.text(4,e.zone),s.uint(5,e.
+lifetimeMs);for(let t of e.actions??[])s.message(6,()=>vt(s,t));return s}function hn(s,e){s.bytes(1,e.requestId);for(let t of e.
+parts??[])s.message(2,()=>_t(s,t));return s.uint32(3,e.decider),s}function fn(s,e){return s.text(1,e.keyspace),s.text(2,
 e.group),s.uint(3,e.consumer),s.uint32(4,e.node),s.bytes(5,e.receipt),s.uint32(6,e.leaseMs),s.text(7,e.queue),s.uint32(8,
-e.limit),s}function fn(s,e){return s.bytes(1,e.key),s.uint(2,e.compare),"exists"in e&&s.bool(3,e.exists),"version"in e&&
+e.limit),s}function ln(s,e){return s.bytes(1,e.key),s.uint(2,e.compare),"exists"in e&&s.bool(3,e.exists),"version"in e&&
 s.uint64(4,e.version),"value"in e&&s.bytes(5,e.value),"integer"in e&&s.sint64(6,e.integer),s}function vt(s,e){return"put"in
-e&&s.message(1,()=>ln(s,e.put)),"delete"in e&&s.message(2,()=>pn(s,e.delete)),"add"in e&&s.message(3,()=>gn(s,e.add)),"g\
-et"in e&&s.message(4,()=>mn(s,e.get)),"max"in e&&s.message(5,()=>wn(s,e.max)),"deleteRange"in e&&s.message(6,()=>yn(s,e.
-deleteRange)),"enqueue"in e&&s.message(7,()=>xn(s,e.enqueue)),s}function ln(s,e){return s.bytes(1,e.key),s.bytes(2,e.value),
-s.uint(3,e.ttlMs),s}function pn(s,e){return s.bytes(1,e.key),s}function gn(s,e){return s.bytes(1,e.key),s.sint64(2,e.delta),
-s}function mn(s,e){return s.bytes(1,e.key),s}function wn(s,e){return s.bytes(1,e.key),s.sint64(2,e.value),s}function yn(s,e){
-return s.bytes(1,e.start),s.optionalBytes(2,e.end),s.bytes(3,e.prefix),s.uint32(4,e.limit),s}function xn(s,e){return s.text(
+e&&s.message(1,()=>pn(s,e.put)),"delete"in e&&s.message(2,()=>gn(s,e.delete)),"add"in e&&s.message(3,()=>mn(s,e.add)),"g\
+et"in e&&s.message(4,()=>wn(s,e.get)),"max"in e&&s.message(5,()=>yn(s,e.max)),"deleteRange"in e&&s.message(6,()=>xn(s,e.
+deleteRange)),"enqueue"in e&&s.message(7,()=>Mn(s,e.enqueue)),s}function pn(s,e){return s.bytes(1,e.key),s.bytes(2,e.value),
+s.uint(3,e.ttlMs),s}function gn(s,e){return s.bytes(1,e.key),s}function mn(s,e){return s.bytes(1,e.key),s.sint64(2,e.delta),
+s}function wn(s,e){return s.bytes(1,e.key),s}function yn(s,e){return s.bytes(1,e.key),s.sint64(2,e.value),s}function xn(s,e){
+return s.bytes(1,e.start),s.optionalBytes(2,e.end),s.bytes(3,e.prefix),s.uint32(4,e.limit),s}function Mn(s,e){return s.text(
 1,e.queue),s.bytes(2,e.payload),s.uint(3,e.delayMs),s}function At(s){let e={replies:[],catalogVersion:0,avoid:!1,pong:!1,
-callLimit:0,maxWaitMs:0,slow:!1,receiving:!1,minTimeMs:0,destinationLimit:0,down:[],part:q,lastPart:q,error:void 0};for(let t;t=
-s.next();)t===1?e.replies.push(s.message(Mn)):t===2?e.catalogVersion=s.uint():t===3?e.avoid=s.bool():t===4?e.pong=s.bool():
-t===5?e.callLimit=s.uint():t===6?e.maxWaitMs=s.uint():t===7?e.slow=s.bool():t===8?e.receiving=s.bool():t===9?e.minTimeMs=
-s.uint():t===10?e.destinationLimit=s.uint():t===11?s.packed(()=>e.down.push(s.uint())):t===13?e.part=s.bytes():t===14?e.
-lastPart=s.bytes():t===15&&(e.error=s.message(He));return e}function Tt(s){let e={keyspace:"",partition:"",key:"",value:q,
-version:0n,sourceKeyspace:"",sourceKey:""};for(let t;t=s.next();)t===1?e.keyspace=s.text():t===2?e.partition=s.text():t===
-3?e.key=s.text():t===4?e.value=s.bytes():t===5?e.version=s.uint64():t===6?e.sourceKeyspace=s.text():t===7&&(e.sourceKey=
-s.text());return e}function Mn(s){let e={tag:0,error:void 0,get:void 0,write:void 0,scan:void 0,outcome:void 0,watch:void 0,
-location:void 0,count:void 0,issued:void 0,feed:void 0,trace:[],successor:void 0,more:!1};for(let t;t=s.next();)t===1?e.
-tag=s.uint():t===2?e.error=s.message(He):t===3?e.get=s.message(Sn):t===4?e.write=s.message(Fe):t===5?e.scan=s.message(En):
-t===6?e.outcome=s.message(kn):t===7?e.watch=s.message(_n):t===8?e.location=s.message(bn):t===12?e.count=s.message(vn):t===
-9?e.issued=s.message(An):t===13?e.feed=s.message(Tn):t===15?e.trace.push(s.message(Rn)):t===14?e.successor=s.uint():t===
-16&&(e.more=s.bool());return e}function He(s){let e={reason:0,fate:0,message:"",leader:void 0,requestId:"",retryAfterMs:0};
-for(let t;t=s.next();)t===1?e.reason=s.uint():t===2?e.fate=s.uint():t===3?e.message=s.text():t===4?e.leader=s.uint():t===
-5?e.requestId=s.text():t===6&&(e.retryAfterMs=s.uint());return e}function Sn(s){let e={version:0n,leader:void 0,item:void 0,
-ageMs:void 0};for(let t;t=s.next();)t===1?e.version=s.uint64():t===2?e.leader=s.uint():t===3?e.item=s.message(de):t===4&&
-(e.ageMs=s.uint());return e}function Fe(s){let e={version:0n,leader:void 0,applied:!1,failedCondition:void 0,results:[]};
-for(let t;t=s.next();)t===1?e.version=s.uint64():t===2?e.leader=s.uint():t===5?e.applied=s.bool():t===3?e.failedCondition=
-s.uint():t===4&&e.results.push(s.message(In));return e}function En(s){let e={version:0n,leader:void 0,items:[],next:void 0,
+callLimit:0,maxWaitMs:0,slow:!1,receiving:!1,minTimeMs:0,destinationLimit:0,down:[],cutOff:!1,part:C,lastPart:C,error:void 0};
+for(let t;t=s.next();)t===1?e.replies.push(s.message(Sn)):t===2?e.catalogVersion=s.uint():t===3?e.avoid=s.bool():t===4?e.
+pong=s.bool():t===5?e.callLimit=s.uint():t===6?e.maxWaitMs=s.uint():t===7?e.slow=s.bool():t===8?e.receiving=s.bool():t===
+9?e.minTimeMs=s.uint():t===10?e.destinationLimit=s.uint():t===11?s.packed(()=>e.down.push(s.uint())):t===16?e.cutOff=s.bool():
+t===13?e.part=s.bytes():t===14?e.lastPart=s.bytes():t===15&&(e.error=s.message(Fe));return e}function Tt(s){let e={keyspace:"",
+partition:"",key:"",value:C,version:0n,sourceKeyspace:"",sourceKey:""};for(let t;t=s.next();)t===1?e.keyspace=s.text():t===
+2?e.partition=s.text():t===3?e.key=s.text():t===4?e.value=s.bytes():t===5?e.version=s.uint64():t===6?e.sourceKeyspace=s.
+text():t===7&&(e.sourceKey=s.text());return e}function Sn(s){let e={tag:0,error:void 0,get:void 0,write:void 0,scan:void 0,
+outcome:void 0,watch:void 0,location:void 0,count:void 0,issued:void 0,feed:void 0,trace:[],successor:void 0,more:!1};for(let t;t=
+s.next();)t===1?e.tag=s.uint():t===2?e.error=s.message(Fe):t===3?e.get=s.message(En):t===4?e.write=s.message(Ge):t===5?e.
+scan=s.message(kn):t===6?e.outcome=s.message(bn):t===7?e.watch=s.message(_n):t===8?e.location=s.message(vn):t===12?e.count=
+s.message(An):t===9?e.issued=s.message(Tn):t===13?e.feed=s.message(Rn):t===15?e.trace.push(s.message(In)):t===14?e.successor=
+s.uint():t===16&&(e.more=s.bool());return e}function Fe(s){let e={reason:0,fate:0,message:"",leader:void 0,requestId:"",
+retryAfterMs:0};for(let t;t=s.next();)t===1?e.reason=s.uint():t===2?e.fate=s.uint():t===3?e.message=s.text():t===4?e.leader=
+s.uint():t===5?e.requestId=s.text():t===6&&(e.retryAfterMs=s.uint());return e}function En(s){let e={version:0n,leader:void 0,
+item:void 0,ageMs:void 0};for(let t;t=s.next();)t===1?e.version=s.uint64():t===2?e.leader=s.uint():t===3?e.item=s.message(
+de):t===4&&(e.ageMs=s.uint());return e}function Ge(s){let e={version:0n,leader:void 0,applied:!1,failedCondition:void 0,
+results:[]};for(let t;t=s.next();)t===1?e.version=s.uint64():t===2?e.leader=s.uint():t===5?e.applied=s.bool():t===3?e.failedCondition=
+s.uint():t===4&&e.results.push(s.message(Cn));return e}function kn(s){let e={version:0n,leader:void 0,items:[],next:void 0,
 ageMs:void 0};for(let t;t=s.next();)t===1?e.version=s.uint64():t===2?e.leader=s.uint():t===3?e.items.push(s.message(de)):
-t===4?e.next=s.text():t===5&&(e.ageMs=s.uint());return e}function kn(s){let e={version:0n,leader:void 0,written:void 0,rejected:void 0};
-for(let t;t=s.next();)t===1?e.version=s.uint64():t===2?e.leader=s.uint():t===3?e.written=s.message(Fe):t===4&&(e.rejected=
-s.message(He));return e}function _n(s){let e={through:0n,leader:void 0,changes:[]};for(let t;t=s.next();)t===1?e.through=
-s.uint64():t===2?e.leader=s.uint():t===3&&e.changes.push(s.message(qn));return e}function bn(s){let e={version:0n,leader:0,
+t===4?e.next=s.text():t===5&&(e.ageMs=s.uint());return e}function bn(s){let e={version:0n,leader:void 0,written:void 0,rejected:void 0};
+for(let t;t=s.next();)t===1?e.version=s.uint64():t===2?e.leader=s.uint():t===3?e.written=s.message(Ge):t===4&&(e.rejected=
+s.message(Fe));return e}function _n(s){let e={through:0n,leader:void 0,changes:[]};for(let t;t=s.next();)t===1?e.through=
+s.uint64():t===2?e.leader=s.uint():t===3&&e.changes.push(s.message(Ln));return e}function vn(s){let e={version:0n,leader:0,
 site:"",zone:"",bytes:0,ballot:void 0,liveIntents:[],electionZones:[],whole:!1,pinned:void 0,moves:[],resultBytes:0};for(let t;t=
 s.next();)t===1?e.version=s.uint64():t===2?e.leader=s.uint():t===3?e.site=s.text():t===4?e.zone=s.text():t===5?e.bytes=s.
-uint():t===6?e.ballot=s.message(Rt):t===7?e.liveIntents.push(s.message(Ln)):t===8?e.electionZones.push(s.text()):t===9?e.
-whole=s.bool():t===10?e.pinned=s.text():t===11?e.moves.push(s.message(Pn)):t===12&&(e.resultBytes=s.uint());return e}function vn(s){
+uint():t===6?e.ballot=s.message(Rt):t===7?e.liveIntents.push(s.message(Pn)):t===8?e.electionZones.push(s.text()):t===9?e.
+whole=s.bool():t===10?e.pinned=s.text():t===11?e.moves.push(s.message(qn)):t===12&&(e.resultBytes=s.uint());return e}function An(s){
 let e={version:0n,leader:void 0,count:0,ageMs:void 0};for(let t;t=s.next();)t===1?e.version=s.uint64():t===2?e.leader=s.
-uint():t===3?e.count=s.uint():t===4&&(e.ageMs=s.uint());return e}function An(s){let e={partition:"",endsAtMs:0,write:void 0};
-for(let t;t=s.next();)t===1?e.partition=s.text():t===2?e.endsAtMs=s.uint():t===3&&(e.write=s.message(Fe));return e}function Tn(s){
-let e={records:[],leader:void 0,receipt:q,waitingPartitions:void 0,keptBytes:0,lagMs:0,waitingEditions:[],covers:[],timers:[]};
-for(let t;t=s.next();)t===1?e.records.push(s.message(Cn)):t===2?e.leader=s.uint():t===3?e.receipt=s.bytes():t===4?e.waitingPartitions=
+uint():t===3?e.count=s.uint():t===4&&(e.ageMs=s.uint());return e}function Tn(s){let e={partition:"",endsAtMs:0,write:void 0};
+for(let t;t=s.next();)t===1?e.partition=s.text():t===2?e.endsAtMs=s.uint():t===3&&(e.write=s.message(Ge));return e}function Rn(s){
+let e={records:[],leader:void 0,receipt:C,waitingPartitions:void 0,keptBytes:0,lagMs:0,waitingEditions:[],covers:[],timers:[]};
+for(let t;t=s.next();)t===1?e.records.push(s.message(On)):t===2?e.leader=s.uint():t===3?e.receipt=s.bytes():t===4?e.waitingPartitions=
 s.uint():t===5?e.keptBytes=s.uint():t===6?e.lagMs=s.uint():t===7?s.packed(()=>e.waitingEditions.push(s.uint())):t===8?s.
-packed(()=>e.covers.push(s.uint())):t===9&&e.timers.push(s.message(Nn));return e}function Rn(s){let e={stage:0,micros:0};
-for(let t;t=s.next();)t===1?e.stage=s.uint():t===2&&(e.micros=s.uint());return e}function de(s){let e={key:"",value:q,version:0n,
+packed(()=>e.covers.push(s.uint())):t===9&&e.timers.push(s.message(Nn));return e}function In(s){let e={stage:0,micros:0};
+for(let t;t=s.next();)t===1?e.stage=s.uint():t===2&&(e.micros=s.uint());return e}function de(s){let e={key:"",value:C,version:0n,
 expiresAtMs:void 0};for(let t;t=s.next();)t===1?e.key=s.text():t===2?e.value=s.bytes():t===3?e.version=s.uint64():t===4&&
-(e.expiresAtMs=s.uint());return e}function In(s){let e={existed:void 0,sum:void 0,got:void 0,max:void 0,deletedRange:void 0};
-for(let t;t=s.next();)t===1?e.existed=s.bool():t===2?e.sum=s.sint64():t===3?e.got=s.message(On):t===4?e.max=s.message(Dn):
-t===5&&(e.deletedRange=s.message($n));return e}function qn(s){let e={version:0n,edits:[]};for(let t;t=s.next();)t===1?e.
+(e.expiresAtMs=s.uint());return e}function Cn(s){let e={existed:void 0,sum:void 0,got:void 0,max:void 0,deletedRange:void 0};
+for(let t;t=s.next();)t===1?e.existed=s.bool():t===2?e.sum=s.sint64():t===3?e.got=s.message(Dn):t===4?e.max=s.message(Un):
+t===5&&(e.deletedRange=s.message(Bn));return e}function Ln(s){let e={version:0n,edits:[]};for(let t;t=s.next();)t===1?e.
 version=s.uint64():t===2&&e.edits.push(s.message(It));return e}function Rt(s){let e={generation:0,round:0,candidate:0,hop:0};
 for(let t;t=s.next();)t===1?e.generation=s.uint():t===2?e.round=s.uint():t===3?e.candidate=s.uint():t===4&&(e.hop=s.uint());
-return e}function Ln(s){let e={ballot:void 0,dataGroups:[],witnessGroups:[]};for(let t;t=s.next();)t===1?e.ballot=s.message(
-Rt):t===2?e.dataGroups.push(s.message(Mt)):t===3&&e.witnessGroups.push(s.message(Mt));return e}function Pn(s){let e={unixMs:0,
+return e}function Pn(s){let e={ballot:void 0,dataGroups:[],witnessGroups:[]};for(let t;t=s.next();)t===1?e.ballot=s.message(
+Rt):t===2?e.dataGroups.push(s.message(Mt)):t===3&&e.witnessGroups.push(s.message(Mt));return e}function qn(s){let e={unixMs:0,
 from:0,to:0,cause:0};for(let t;t=s.next();)t===1?e.unixMs=s.uint():t===2?e.from=s.uint():t===3?e.to=s.uint():t===4&&(e.cause=
-s.uint());return e}function Cn(s){let e={event:0,partition:"",edition:0,version:0n,timeMs:0,subject:"",requestId:"",tradeId:"",
+s.uint());return e}function On(s){let e={event:0,partition:"",edition:0,version:0n,timeMs:0,subject:"",requestId:"",tradeId:"",
 partners:[],edits:[],after:0n,start:"",end:void 0,items:[],wasEmpty:!1,step:0,expiresAtMs:void 0,provisionalTtlMs:void 0,
 pinned:void 0,provisionalKeys:[],tradesSum:void 0,heldFor:0};for(let t;t=s.next();)t===1?e.event=s.uint():t===2?e.partition=
 s.text():t===3?e.edition=s.uint():t===4?e.version=s.uint64():t===5?e.timeMs=s.uint():t===6?e.subject=s.text():t===7?e.requestId=
-s.text():t===8?e.tradeId=s.text():t===9?e.partners.push(s.message(Bn)):t===10?e.edits.push(s.message(It)):t===11?e.after=
+s.text():t===8?e.tradeId=s.text():t===9?e.partners.push(s.message($n)):t===10?e.edits.push(s.message(It)):t===11?e.after=
 s.uint64():t===12?e.start=s.text():t===13?e.end=s.text():t===14?e.items.push(s.message(de)):t===15?e.wasEmpty=s.bool():t===
 16?e.step=s.uint():t===17?e.expiresAtMs=s.uint():t===18?e.provisionalTtlMs=s.uint():t===19?e.pinned=s.text():t===20?e.provisionalKeys.
-push(s.message(Un)):t===21?e.tradesSum=s.uint():t===22&&(e.heldFor=s.uint());return e}function Nn(s){let e={partition:"",
-key:"",payload:q,dueMs:0,attempt:0};for(let t;t=s.next();)t===1?e.partition=s.text():t===2?e.key=s.text():t===3?e.payload=
-s.bytes():t===4?e.dueMs=s.uint():t===5&&(e.attempt=s.uint());return e}function On(s){let e={item:void 0};for(let t;t=s.next();)
-t===1&&(e.item=s.message(de));return e}function Dn(s){let e={value:0n,raised:!1};for(let t;t=s.next();)t===1?e.value=s.sint64():
-t===2&&(e.raised=s.bool());return e}function $n(s){let e={count:0,more:!1};for(let t;t=s.next();)t===1?e.count=s.uint():
-t===2&&(e.more=s.bool());return e}function It(s){let e={kind:0,key:"",value:q,expired:!1,expiresAtMs:void 0,oldValue:void 0,
-oldValueOmitted:void 0};for(let t;t=s.next();)t===1?e.kind=s.uint():t===2?e.key=s.text():t===3?e.value=s.bytes():t===4?e.
-expired=s.bool():t===5?e.expiresAtMs=s.uint():t===6?e.oldValue=s.bytes():t===7&&(e.oldValueOmitted=s.bool());return e}function Mt(s){
-let e={nodes:[]};for(let t;t=s.next();)t===1&&s.packed(()=>e.nodes.push(s.uint()));return e}function Bn(s){let e={keyspace:"",
-partition:""};for(let t;t=s.next();)t===1?e.keyspace=s.text():t===2&&(e.partition=s.text());return e}function Un(s){let e={
-key:"",ttlMs:0};for(let t;t=s.next();)t===1?e.key=s.text():t===2&&(e.ttlMs=s.uint());return e}var w=class extends Error{name="EdgewardError";reason;fate;requestId;birthZone;retryAfterMs;constructor({reason:e,fate:t,
+push(s.message(Hn)):t===21?e.tradesSum=s.uint():t===22&&(e.heldFor=s.uint());return e}function Nn(s){let e={partition:"",
+key:"",payload:C,dueMs:0,attempt:0};for(let t;t=s.next();)t===1?e.partition=s.text():t===2?e.key=s.text():t===3?e.payload=
+s.bytes():t===4?e.dueMs=s.uint():t===5&&(e.attempt=s.uint());return e}function Dn(s){let e={item:void 0};for(let t;t=s.next();)
+t===1&&(e.item=s.message(de));return e}function Un(s){let e={value:0n,raised:!1};for(let t;t=s.next();)t===1?e.value=s.sint64():
+t===2&&(e.raised=s.bool());return e}function Bn(s){let e={count:0,more:!1};for(let t;t=s.next();)t===1?e.count=s.uint():
+t===2&&(e.more=s.bool());return e}function It(s){let e={kind:0,key:"",value:C,expired:!1,expiresAtMs:void 0,oldValue:void 0,
+oldValueOmitted:void 0,provisionalTtlMs:void 0};for(let t;t=s.next();)t===1?e.kind=s.uint():t===2?e.key=s.text():t===3?e.
+value=s.bytes():t===4?e.expired=s.bool():t===5?e.expiresAtMs=s.uint():t===6?e.oldValue=s.bytes():t===7?e.oldValueOmitted=
+s.bool():t===8&&(e.provisionalTtlMs=s.uint());return e}function Mt(s){let e={nodes:[]};for(let t;t=s.next();)t===1&&s.packed(
+()=>e.nodes.push(s.uint()));return e}function $n(s){let e={keyspace:"",partition:""};for(let t;t=s.next();)t===1?e.keyspace=
+s.text():t===2&&(e.partition=s.text());return e}function Hn(s){let e={key:"",ttlMs:0};for(let t;t=s.next();)t===1?e.key=
+s.text():t===2&&(e.ttlMs=s.uint());return e}var w=class extends Error{name="EdgewardError";reason;fate;requestId;birthZone;retryAfterMs;constructor({reason:e,fate:t,
 message:n,requestId:i,birthZone:r,retryAfterMs:o,cause:a}){super(n,a===void 0?void 0:{cause:a}),this.reason=e,this.fate=
-t,this.requestId=i,this.birthZone=r,this.retryAfterMs=o}},y=(s,e)=>({reason:s,fate:"retry",message:e}),E=(s,e)=>({reason:s,
-fate:"refused",message:e}),C=s=>({...y("aborted","the call was aborted"),cause:s.reason});function J(s,e,t){if(!(s instanceof
-w))throw s;let{reason:n,fate:i,retryAfterMs:r,cause:o}=s,{message:a,requestId:c}=s;if(i!=="unknown"){if(!e||Hn(n))throw s;
-a+="; an earlier call with this request ID may have applied",c=e}let d={reason:n,message:a,requestId:c,birthZone:t,retryAfterMs:r,
-cause:o};throw new w({...d,fate:"unknown"})}function Hn(s){let e=U[s];return e>=U.unsafe_change&&e<=U.request_id_reused}
+t,this.requestId=i,this.birthZone=r,this.retryAfterMs=o}},y=(s,e)=>({reason:s,fate:"retry",message:e}),k=(s,e)=>({reason:s,
+fate:"refused",message:e}),q=s=>({...y("aborted","the call was aborted"),cause:s.reason});function Z(s,e,t){if(!(s instanceof
+w))throw s;let{reason:n,fate:i,retryAfterMs:r,cause:o}=s,{message:a,requestId:c}=s;if(i!=="unknown"){if(!e||Fn(n))throw s;
+a+="; an earlier call with this request ID may have applied",c=e}let u={reason:n,message:a,requestId:c,birthZone:t,retryAfterMs:r,
+cause:o};throw new w({...u,fate:"unknown"})}function Fn(s){let e=$[s];return e>=$.unsafe_change&&e<=$.request_id_reused}
 var H=(s,e)=>s instanceof w&&s.reason===e;var ue=class{key;value;version;expiresAt;constructor(e,t,n,i){this.key=e,this.value=t,this.version=n,this.expiresAt=i}get text(){
-return S(this.value)}get integer(){let{text:e}=this;if(!/^[-+]?\d+$/.test(e))throw new SyntaxError(`${this.key} does not\
+return E(this.value)}get integer(){let{text:e}=this;if(!/^[-+]?\d+$/.test(e))throw new SyntaxError(`${this.key} does not\
  hold an integer`);return BigInt(e)}},he=["unknown","retry","link","admission","turn","lookup","creation","redirect","fo\
 rward","handoff","election","sync","replication","reply"];var fe=class{#e;#t=new Map;#s;#i={};constructor(e){this.#e=e}onSent(e,t){this.#t.set(t,e)}onReply(e,t,n,i){let r=this.#t.
 get(t);if(r===void 0)return;let o=this.#s&&this.#s.at<=r?this.#s:void 0;o||(this.#i={}),this.#s={node:n,at:e},this.#n("r\
-etry",r-(o?.at??this.#e));let a=Object.values(i??{}).reduce((c,d)=>c+d,0);this.#n(i?"link":"unknown",e-r-a);for(let c of he)
+etry",r-(o?.at??this.#e));let a=Object.values(i??{}).reduce((c,u)=>c+u,0);this.#n(i?"link":"unknown",e-r-a);for(let c of he)
 this.#n(c,i?.[c]??0)}get trace(){return this.#s&&{node:this.#s.node,stages:this.#i}}#n(e,t){t>0&&(this.#i[e]=(this.#i[e]??
-0)+t)}};var Fn=1e3,zn=2e3,Gn=500,Kn=4096,jn=4,Vn=250,ze=256;function I(s,e){let t=`${s}/${e}`,n=2166136261;for(let i=0;i<t.length;i++)
-n=Math.imul(n^t.charCodeAt(i),16777619);return{keyspace:s,name:t,hash:n>>>2}}var Ge=s=>y("overloaded",`n${s} had no room\
- for the call in time`),Lt=s=>Math.floor(s/ze),le=class{serial;kind;route;place="resting";node=-1;waitingSince;leaving;destination="";#e;#t;wasRetried=!1;#s;#i=0;#n=0;#r;constructor(e,t,n){
-this.serial=t,this.kind=n.kind,this.route=n.route,this.#s=e+n.timeoutMs,this.waitingSince=e,this.#e=n,this.#t=n.onTrace&&
-this.kind!=="watch"?new fe(e):void 0}get deadline(){return this.#s}get cutoff(){return this.#s-Math.min(Gn,this.#e.timeoutMs/
-10)}get mayHedgeStall(){return this.#i<=1&&this.#e.request.length<Kn}get hasError(){return this.#r!==void 0}get retryNeed(){
-if(this.kind!=="watch")return this.#i<=1?"firstRetry":"laterRetry"}get backoffMs(){return Math.min(jn*2**this.#i,Vn)}renew(e){
-return!this.#e.isPatient||e<this.cutoff?!1:(this.#s=e+this.#e.timeoutMs,!0)}excuse(e){this.#e.isPatient&&(this.#s+=e)}hasTimeLeft(e,t){
-return this.#i>0?!0:this.#s-e>=Math.min(t,this.#e.timeoutMs*3/4)}mayHedge(e){return(this.kind==="read"||this.kind==="wri\
-te")&&e<this.cutoff}overdueAt(e){let t=e+Fn*2**(this.#i-1);return this.mayHedge(t)?t:this.deadline}beginAttempt(e,t,n){let{
-request:i,timeoutMs:r}=this.#e;e-this.waitingSince>r/2&&(this.#r??=Ge(t)),this.place="sent",this.node=t,this.#i++,this.#n++,
-this.#t?.onSent(e,this.#o);let o=this.deadline-e,a=Math.min(zn,o/3)+2*n,c=Math.floor(Math.max(o-a,o/4,1));return{tag:this.#o,
-timeoutMs:c,request:i,isTraced:this.#t!==void 0}}onReply(e,t,{tag:n,stages:i}){return this.#t?.onReply(e,n,t,i),this.place===
-"sent"&&n===this.#o}onError(e){e.fate!=="unknown"&&this.#n--,this.#r=e}push(e){this.#e.onPush?.(e)}succeed(e){this.#a(),
-this.#e.resolve(e)}fail(e){this.abandon(this.#r??e)}abandon(e){if(this.#n>0&&(this.kind==="write"||this.kind==="placemen\
-t")){let t=e.fate==="unknown"?"":"; an attempt may yet apply",{requestId:n}=this.#e;e={...e,fate:"unknown",message:e.message+
-t,requestId:n}}else e.fate==="unknown"&&e.reason!=="request_id_expired"&&(e={...e,fate:"retry"});this.#a(),this.#e.reject(
-new w(e))}get#o(){return this.serial*ze+this.#i%ze}#a(){this.place="ended";let e=this.#t?.trace;e&&queueMicrotask(()=>this.#e.
-onTrace?.(e))}};var F=Array.from({length:256},(s,e)=>e.toString(16).padStart(2,"0"));function Pt(){let s=crypto.getRandomValues(new Uint32Array(
-3));return s[0]^=performance.now()*1e6,s}function pe(){let[s,e]=Pt();return 1+s+(e>>>12)*2**32}function Ct(s){let e=new Uint8Array(
-Pt().buffer),t=0,n=()=>e[t++],i=()=>F[n()]+F[n()],r=Math.floor(s).toString(16).padStart(12,"0"),o=F[112|n()&15]+F[n()],a=F[128|
-n()&63]+F[n()];return`${r.slice(0,8)}-${r.slice(8)}-${o}-${a}-${i()}${i()}${i()}`}var Ke=8e3,Wn=1024,Nt=200,Yn=1e3,Xn=3;async function*je(s,e){let{prefix:t,signal:n}=e,{after:i}=e;for(;;){let r=i;try{for await(let{
-through:o,changes:a}of Zn(s,t,i,n)){let c=a.filter(({version:d})=>d>(i??-1n));(i===void 0||o>i)&&(i=o),(c.length>0||a.length===
+0)+t)}};var Lt=1e3,Gn=2e3,zn=500,Kn=4096,jn=4,Vn=250,ze=256;function I(s,e){let t=`${s}/${e}`,n=2166136261;for(let i=0;i<t.length;i++)
+n=Math.imul(n^t.charCodeAt(i),16777619);return{keyspace:s,name:t,hash:n>>>2}}var Ke=s=>y("overloaded",`n${s} had no room\
+ for the call in time`),Pt=s=>Math.floor(s/ze),le=class{serial;kind;route;place="resting";node=-1;waitingSince;leaving;destination="";#e;#t;wasRetried=!1;#s=!1;#i=0;#n;#r=0;#a=0;#o;constructor(e,t,n){
+this.serial=t,this.kind=n.kind,this.route=n.route,this.#n=e+n.timeoutMs,this.waitingSince=e,this.#e=n,this.#t=n.onTrace&&
+this.kind!=="watch"?new fe(e):void 0}get deadline(){return this.#n}get cutoff(){return this.#n-Math.min(zn,this.#e.timeoutMs/
+10)}get mayHedgeStall(){return this.#r<=1&&this.#e.request.length<Kn}get wasUnavailable(){return this.#o?.reason==="unav\
+ailable"}get hasError(){return this.#o!==void 0}get retryNeed(){if(this.kind!=="watch")return this.#r<=1?"firstRetry":"l\
+aterRetry"}get backoffMs(){return Math.min(jn*2**this.#r,Vn)}renew(e){return!this.#e.isPatient||e<this.cutoff?!1:(this.#n=
+e+this.#e.timeoutMs,!0)}excuse(e){this.#e.isPatient&&(this.#n+=e)}hasTimeLeft(e,t){return this.#r>0?!0:this.#n-e>=Math.min(
+t,this.#e.timeoutMs*3/4)}isForsaken(e){let t=Math.min(Lt,(this.cutoff-this.#i)/2);return!this.#s&&e-this.#i>=t}mayHedge(e){
+return(this.kind==="read"||this.kind==="write")&&e<this.cutoff}overdueAt(e){let t=e+Lt*2**(this.#r-1);return this.mayHedge(
+t)?t:this.deadline}beginAttempt(e,t,n){let{request:i,timeoutMs:r}=this.#e;e-this.waitingSince>r/2&&(this.#o??=Ke(t)),this.
+place="sent",this.node=t,this.#r++,this.#a++,this.#i=e,this.#t?.onSent(e,this.#d);let o=this.deadline-e,a=Math.min(Gn,o/
+3)+2*n,c=Math.floor(Math.max(o-a,o/4,1));return{tag:this.#d,timeoutMs:c,request:i,isTraced:this.#t!==void 0}}onReply(e,t,{
+tag:n,stages:i}){return this.#t?.onReply(e,n,t,i),this.place==="sent"&&n===this.#d}onError(e){this.#s=!0,e.fate!=="unkno\
+wn"&&this.#a--,this.#o=e}push(e){this.#e.onPush?.(e)}succeed(e){this.#c(),this.#e.resolve(e)}fail(e){this.abandon(this.#o??
+e)}abandon(e){if(this.#a>0&&(this.kind==="write"||this.kind==="placement")){let t=e.fate==="unknown"?"":"; an attempt ma\
+y yet apply",{requestId:n}=this.#e;e={...e,fate:"unknown",message:e.message+t,requestId:n}}else e.fate==="unknown"&&e.reason!==
+"request_id_expired"&&(e={...e,fate:"retry"});this.#c(),this.#e.reject(new w(e))}get#d(){return this.serial*ze+this.#r%ze}#c(){
+this.place="ended";let e=this.#t?.trace;e&&queueMicrotask(()=>this.#e.onTrace?.(e))}};var F=Array.from({length:256},(s,e)=>e.toString(16).padStart(2,"0"));function qt(){let s=crypto.getRandomValues(new Uint32Array(
+3));return s[0]^=performance.now()*1e6,s}function pe(){let[s,e]=qt();return 1+s+(e>>>12)*2**32}function Ot(s){let e=new Uint8Array(
+qt().buffer),t=0,n=()=>e[t++],i=()=>F[n()]+F[n()],r=Math.floor(s).toString(16).padStart(12,"0"),o=F[112|n()&15]+F[n()],a=F[128|
+n()&63]+F[n()];return`${r.slice(0,8)}-${r.slice(8)}-${o}-${a}-${i()}${i()}${i()}`}var je=8e3,Wn=1024,Nt=200,Yn=1e3,Xn=3;async function*Ve(s,e){let{prefix:t,signal:n}=e,{after:i}=e;for(;;){let r=i;try{for await(let{
+through:o,changes:a}of Zn(s,t,i,n)){let c=a.filter(({version:u})=>u>(i??-1n));(i===void 0||o>i)&&(i=o),(c.length>0||a.length===
 0)&&(yield{through:i,changes:c})}}catch(o){if(!(o instanceof w)||o.reason==="aborted")throw o;if(o.fate!=="refused")await s.
-pause(Nt,n);else if(i===r)throw o}}}async function*Zn(s,e,t,n){let i=[],[r,o]=[!1,()=>{}],a=u=>(i.push(u),o()),c=()=>(r=
-!0,o()),d=s.step(e,t,{signal:n,timeoutMs:Ke,credit:Wn,onPush:a});for(d.then(c,c);!r||i.length>0;){if(n?.aborted)throw new w(
-C(n));i.length>0?yield i.shift():await new Promise(u=>o=u)}yield await d}async function Ve(s,e,t=n=>n()){let{prefix:n,signal:i,
-maxAgeMs:r,atLeast:o}=e,a=new Map,c=f=>t(()=>s.step(n,f,{signal:i})),d=f=>t(()=>s.page({...f,prefix:n},Yn,i));if(r!==void 0||
-o!==void 0){let{version:f,items:p,next:l,ageMs:g}=await d({maxAgeMs:r,atLeast:o});if(l===void 0)return{version:f,items:new Map(
-p.map(m=>[m.key,m])),ageMs:g}}let u,h;do{let[f,p]=await Promise.all([c(),h===void 0?d({}):void 0]),l=p&&p.version>=f.through?
-p:await d({start:h});for(let g of l.items)a.set(g.key,g);for(u??=l.version;u<l.version;){let{through:g,changes:m}=await c(
-u);Dt(a,m),g>u&&(u=g)}h=l.next}while(h!==void 0);return{version:u,items:a}}async function*Ot(s,e){let{prefix:t,signal:n}=e;
-for(let i=1;;i++)try{let r=await Ve(s,e,o=>We(s,n,o));e={prefix:t,signal:n},i=0,yield r;for await(let{through:o,changes:a}of je(
-s,{...e,after:r.version}))a.length!==0&&(r={version:o,items:Dt(new Map(r.items),a)},yield r)}catch(r){if(!H(r,"changes_g\
-one")||i===Xn)throw r}}function Dt(s,e){for(let t of e.flatMap(n=>n.edits))t.kind==="put"?s.set(t.key,t.item):t.kind==="\
-deleted"?s.delete(t.key):s.clear();return s}async function We(s,e,t){for(;;){try{return await t()}catch(n){if(!(n instanceof
-w&&n.fate!=="refused")||n.reason==="aborted")throw n}await s.pause(Nt,e)}}var ge=0,Qn=1,Q=2,ei=5,ti=10,$t=4096,si=1<<18,ni=/[\ud800-\udfff]/u,N=class{#e=new Uint8Array($t);#t=0;get length(){return this.#t}uint(e,t){
+pause(Nt,n);else if(i===r)throw o}}}async function*Zn(s,e,t,n){let i=[],[r,o]=[!1,()=>{}],a=d=>(i.push(d),o()),c=()=>(r=
+!0,o()),u=s.step(e,t,{signal:n,timeoutMs:je,credit:Wn,onPush:a});for(u.then(c,c);!r||i.length>0;){if(n?.aborted)throw new w(
+q(n));i.length>0?yield i.shift():await new Promise(d=>o=d)}yield await u}async function We(s,e,t=n=>n()){let{prefix:n,signal:i,
+maxAgeMs:r,atLeast:o}=e,a=new Map,c=f=>t(()=>s.step(n,f,{signal:i})),u=f=>t(()=>s.page({...f,prefix:n},Yn,i));if(r!==void 0||
+o!==void 0){let{version:f,items:m,next:l,ageMs:p}=await u({maxAgeMs:r,atLeast:o});if(l===void 0)return{version:f,items:new Map(
+m.map(g=>[g.key,g])),ageMs:p}}let d,h;do{let[f,m]=await Promise.all([c(),h===void 0?u({}):void 0]),l=m&&m.version>=f.through?
+m:await u({start:h});for(let p of l.items)a.set(p.key,p);for(d??=l.version;d<l.version;){let{through:p,changes:g}=await c(
+d);Ut(a,g),p>d&&(d=p)}h=l.next}while(h!==void 0);return{version:d,items:a}}async function*Dt(s,e){let{prefix:t,signal:n}=e;
+for(let i=1;;i++)try{let r=await We(s,e,o=>Ye(s,n,o));e={prefix:t,signal:n},i=0,yield r;for await(let{through:o,changes:a}of Ve(
+s,{...e,after:r.version}))a.length!==0&&(r={version:o,items:Ut(new Map(r.items),a)},yield r)}catch(r){if(!H(r,"changes_g\
+one")||i===Xn)throw r}}function Ut(s,e){for(let t of e.flatMap(n=>n.edits))t.kind==="put"?s.set(t.key,t.item):t.kind==="\
+deleted"?s.delete(t.key):s.clear();return s}async function Ye(s,e,t){for(;;){try{return await t()}catch(n){if(!(n instanceof
+w&&n.fate!=="refused")||n.reason==="aborted")throw n}await s.pause(Nt,e)}}var ge=0,Qn=1,J=2,ei=5,ti=10,Bt=4096,si=1<<18,ni=/[\ud800-\udfff]/u,O=class{#e=new Uint8Array(Bt);#t=0;get length(){return this.#t}uint(e,t){
 if(t===void 0)return this;if(!Number.isSafeInteger(t)||t<0)throw new RangeError(`${t} is not a whole number of zero or m\
 ore`);return this.#i(e,ge),this.#n(t),this}uint32(e,t){return t===void 0?this:this.uint(e,Math.min(t,4294967295))}bool(e,t){
 return t===void 0?this:this.uint(e,t?1:0)}uint64(e,t){if(t===void 0)return this;if(BigInt.asUintN(64,t)!==t)throw new RangeError(
@@ -167,76 +169,76 @@ return t===void 0?this:this.uint(e,t?1:0)}uint64(e,t){if(t===void 0)return this;
 Number(t),this}sint64(e,t){if(typeof t=="number"&&!Number.isSafeInteger(t))throw new RangeError(`${t} is not a safe inte\
 ger: use a bigint`);let n=BigInt(t);if(BigInt.asIntN(64,n)!==n)throw new RangeError(`${n} is beyond 64 bits`);return this.
 uint64(e,n<<1n^n>>63n)}text(e,t){if(typeof t!="string")throw new TypeError(`expected a string, and got ${typeof t}`);if(!ni.
-test(t))return this.bytes(e,t);throw new w(E("malformed",`${JSON.stringify(t)} is not valid Unicode`))}optionalBytes(e,t){
+test(t))return this.bytes(e,t);throw new w(k("malformed",`${JSON.stringify(t)} is not valid Unicode`))}optionalBytes(e,t){
 return t===void 0?this:this.bytes(e,t)}bytes(e,t){if(typeof t=="string"&&this.#s(e,t))return this;let n=xt(t);if(!ArrayBuffer.
 isView(n)||n.BYTES_PER_ELEMENT!==1)throw new TypeError(`expected a string or a Uint8Array, and got ${typeof t}`);return this.#i(
-e,Q),this.#n(n.length),this.raw(n)}raw(e){return this.#r(e.length),this.#e.set(e,this.#t),this.#t+=e.length,this}message(e,t){
-this.#i(e,Q);let n=++this.#t;t(this);let i=this.#t-n,r=0;for(let o=i>>>7;o>0;o>>>=7)r++;return r>0&&(this.#r(r),this.#e.
+e,J),this.#n(n.length),this.raw(n)}raw(e){return this.#r(e.length),this.#e.set(e,this.#t),this.#t+=e.length,this}message(e,t){
+this.#i(e,J);let n=++this.#t;t(this);let i=this.#t-n,r=0;for(let o=i>>>7;o>0;o>>>=7)r++;return r>0&&(this.#r(r),this.#e.
 copyWithin(n+r,n,n+i)),this.#t=n-1,this.#n(i),this.#t+=i,this}take(){let e=this.#e.slice(0,this.#t);return this.clear(),
-e}clear(){this.#t=0,this.#e.length>si&&(this.#e=new Uint8Array($t))}#s(e,t){if(t.length>127)return!1;let n=this.#t;this.#i(
-e,Q),this.#n(t.length),this.#r(t.length);for(let i=0;i<t.length;i++){let r=t.charCodeAt(i);if(r>127)return this.#t=n,!1;
+e}clear(){this.#t=0,this.#e.length>si&&(this.#e=new Uint8Array(Bt))}#s(e,t){if(t.length>127)return!1;let n=this.#t;this.#i(
+e,J),this.#n(t.length),this.#r(t.length);for(let i=0;i<t.length;i++){let r=t.charCodeAt(i);if(r>127)return this.#t=n,!1;
 this.#e[this.#t++]=r}return!0}#i(e,t){this.#r(2*ti),this.#n(e<<3|t)}#n(e){for(;e>127;e=Math.floor(e/128))this.#e[this.#t++]=
 e%128|128;this.#e[this.#t++]=e}#r(e){if(this.#t+e<=this.#e.length)return;let t=new Uint8Array(Math.max(2*this.#e.length,
-this.#t+e));t.set(this.#e),this.#e=t}},Ye=new N;function ee(s){return Ye.clear(),s(Ye),Ye.take()}var z=class{#e;#t=0;#s;#i=-1;#n=ge;constructor(e){
+this.#t+e));t.set(this.#e),this.#e=t}},Xe=new O;function Q(s){return Xe.clear(),s(Xe),Xe.take()}var G=class{#e;#t=0;#s;#i=-1;#n=ge;constructor(e){
 this.#e=new Uint8Array(e.buffer,e.byteOffset,e.length),this.#s=e.length}next(){if(this.#t===this.#i&&this.#r(),this.#t===
 this.#s)return 0;let e=this.uint();if(e<8||e>4294967295)throw new RangeError("a field has no valid number");return this.#n=
-e&7,this.#i=this.#t,e>>>3}uint(){for(let e=0,t=1;t<2**64;t*=128){let n=this.#e[this.#o(1)];if(e+=(n&127)*t,n<128)return e}
+e&7,this.#i=this.#t,e>>>3}uint(){for(let e=0,t=1;t<2**64;t*=128){let n=this.#e[this.#a(1)];if(e+=(n&127)*t,n<128)return e}
 throw new RangeError("an integer is too long")}bool(){return this.uint()!==0}uint64(){let e=this.#t,t=this.uint();return Number.
 isSafeInteger(t)?BigInt(t):this.#e.subarray(e,this.#t).reduceRight((i,r)=>i<<7n|BigInt(r&127),0n)}sint64(){let e=this.uint64();
-return e>>1n^-(e&1n)}bytes(){return this.#e.slice(this.#o(this.uint()),this.#t)}text(){return S(this.#e.subarray(this.#o(
-this.uint()),this.#t))}message(e){let t=this.#s,n=this.#o(this.uint()),i=this.#t;this.#t=n,this.#s=i;let r=e(this);return this.#t=
-i,this.#s=t,r}packed(e){if(this.#n!==Q)return e();this.message(()=>{for(;this.#t<this.#s;)e()})}#r(){if(this.#n===ge)this.
-uint();else if(this.#n===Q)this.#o(this.uint());else if(this.#n===Qn)this.#o(8);else if(this.#n===ei)this.#o(4);else throw new RangeError(
-"a field has an unknown type")}#o(e){if(e>this.#s-this.#t)throw new RangeError("the message is cut short");return this.#t+=
+return e>>1n^-(e&1n)}bytes(){return this.#e.slice(this.#a(this.uint()),this.#t)}text(){return E(this.#e.subarray(this.#a(
+this.uint()),this.#t))}message(e){let t=this.#s,n=this.#a(this.uint()),i=this.#t;this.#t=n,this.#s=i;let r=e(this);return this.#t=
+i,this.#s=t,r}packed(e){if(this.#n!==J)return e();this.message(()=>{for(;this.#t<this.#s;)e()})}#r(){if(this.#n===ge)this.
+uint();else if(this.#n===J)this.#a(this.uint());else if(this.#n===Qn)this.#a(8);else if(this.#n===ei)this.#a(4);else throw new RangeError(
+"a field has an unknown type")}#a(e){if(e>this.#s-this.#t)throw new RangeError("the message is cut short");return this.#t+=
 e,this.#t-e}};var ii=(8<<20)-128,ri=65472,oi={"==":L.equal,"!=":L.not_equal,"<":L.less,"<=":L.less_or_equal,">":L.greater,">=":L.greater_or_equal};
-function x(s){let e=ee(t=>ce(t,s));if(e.length>ii)throw new w(E("request_too_large",`${e.length} bytes are too many`));return e}
-var Bt=({keyspace:s,name:e},t,n={})=>x({get:{keyspace:s,partition:e,key:t,...Ze(n)}}),Xe=({keyspace:s,name:e},t,n,i)=>x(
-{scan:{keyspace:s,partition:e,limit:n,reverse:i,...Qe(t),...Ze(t)}}),Ut=({keyspace:s,name:e},t)=>x({count:{keyspace:s,partition:e,
-...Qe(t),...Ze(t)}});function Ze({maxAgeMs:s,atLeast:e}){if(s!==void 0&&!(s>=0))throw new RangeError("maxAgeMs is 0 or m\
-ore");return{maxAgeMs:s&&Math.min(Math.floor(s),2**32-1),atLeast:e}}var Ht=({keyspace:s,name:e},t)=>x({outcome:{keyspace:s,
-partition:e,requestId:t}}),Ft=({keyspace:s,name:e},t="",n,i)=>x({watch:{keyspace:s,partition:e,prefix:t,after:n,credit:i}}),
-zt=s=>x({feed:s}),Gt=({keyspace:s,name:e},t,n,i,r)=>x({put:{keyspace:s,partition:e,requestId:t,key:n,value:i,ttlMs:te(r)}}),
-Kt=({keyspace:s,name:e},t,n)=>x({delete:{keyspace:s,partition:e,requestId:t,key:n}});function jt({keyspace:s,name:e},t,n,i){
-tt(n.length+i.length);let[r,o]=[n.map(rs),i.map(et)];return x({transact:{keyspace:s,partition:e,requestId:t,conditions:r,
+function x(s){let e=Q(t=>ce(t,s));if(e.length>ii)throw new w(k("request_too_large",`${e.length} bytes are too many`));return e}
+var $t=({keyspace:s,name:e},t,n={})=>x({get:{keyspace:s,partition:e,key:t,...Je(n)}}),Ze=({keyspace:s,name:e},t,n,i)=>x(
+{scan:{keyspace:s,partition:e,limit:n,reverse:i,...et(t),...Je(t)}}),Ht=({keyspace:s,name:e},t)=>x({count:{keyspace:s,partition:e,
+...et(t),...Je(t)}});function Je({maxAgeMs:s,atLeast:e}){if(s!==void 0&&!(s>=0))throw new RangeError("maxAgeMs is 0 or m\
+ore");return{maxAgeMs:s&&Math.min(Math.floor(s),2**32-1),atLeast:e}}var Ft=({keyspace:s,name:e},t)=>x({outcome:{keyspace:s,
+partition:e,requestId:t}}),Gt=({keyspace:s,name:e},t="",n,i)=>x({watch:{keyspace:s,partition:e,prefix:t,after:n,credit:i}}),
+zt=s=>x({feed:s}),Kt=({keyspace:s,name:e},t,n,i,r)=>x({put:{keyspace:s,partition:e,requestId:t,key:n,value:i,ttlMs:ee(r)}}),
+jt=({keyspace:s,name:e},t,n)=>x({delete:{keyspace:s,partition:e,requestId:t,key:n}});function Vt({keyspace:s,name:e},t,n,i){
+st(n.length+i.length);let[r,o]=[n.map(os),i.map(tt)];return x({transact:{keyspace:s,partition:e,requestId:t,conditions:r,
 actions:o}})}function me(s,e,t){let n=e.map(r=>({keyspace:r.in.keyspace,partition:r.in.name,requestId:"",conditions:(r.when??
-[]).map(rs),actions:(r.do??[]).map(et)}));if(tt(n.reduce((r,o)=>r+1+o.conditions.length+o.actions.length,0)),!t)return x(
+[]).map(os),actions:(r.do??[]).map(tt)}));if(st(n.reduce((r,o)=>r+1+o.conditions.length+o.actions.length,0)),!t)return x(
 {trade:{requestId:s,parts:n}});let i=e.findIndex(r=>r.in.keyspace===t.keyspace&&r.in.name===t.name);return x({trade:{requestId:s,
-parts:n,decider:i<0?e.length:i}})}function Vt({keyspace:s,name:e},t,n,i,r){tt(r.length);let[o,a]=[te(i),r.map(et)];return x(
-{issuePartition:{keyspace:s,prefix:e,requestId:t,zone:n,lifetimeMs:o,actions:a}})}var Wt=({keyspace:s,name:e},t)=>x({deletePartition:{
-keyspace:s,partition:e,requestId:t}}),Yt=({keyspace:s,name:e},t,n)=>x({expirePartition:{keyspace:s,partition:e,requestId:t,
-ttlMs:te(n)}}),Xt=({keyspace:s,name:e},t)=>x({createPartition:{keyspace:s,partition:e,site:t}}),Zt=({keyspace:s,name:e})=>x(
-{locate:{keyspace:s,partition:e}}),Je=pe,Jt=({keyspace:s,name:e},t)=>x({move:{keyspace:s,partition:e,site:t,moveId:Je()}}),
-Qt=({keyspace:s,name:e},t)=>x({pin:{keyspace:s,partition:e,site:t,moveId:Je()}}),es=({keyspace:s,name:e})=>x({pin:{keyspace:s,
-partition:e,moveId:Je()}}),ts=(s,e,t)=>ee(n=>kt(n,{token:s,site:e,inParts:t}));function ss(s,{tag:e,timeoutMs:t,request:n,
-isTraced:i}){s.message(Et,r=>ce(r,{tag:e,timeoutMs:t,trace:i||void 0}).raw(n))}var ns=s=>Ue(s,{ping:!0}),is=(s,e)=>Ue(s,
-{demand:e}),Qe=({start:s="",end:e,prefix:t=""})=>({start:s,end:e,prefix:t});function rs(s){let{key:e}=s;if(s.test==="exi\
+parts:n,decider:i<0?e.length:i}})}function Wt({keyspace:s,name:e},t,n,i,r){st(r.length);let[o,a]=[ee(i),r.map(tt)];return x(
+{issuePartition:{keyspace:s,prefix:e,requestId:t,zone:n,lifetimeMs:o,actions:a}})}var Yt=({keyspace:s,name:e},t)=>x({deletePartition:{
+keyspace:s,partition:e,requestId:t}}),Xt=({keyspace:s,name:e},t,n)=>x({expirePartition:{keyspace:s,partition:e,requestId:t,
+ttlMs:ee(n)}}),Zt=({keyspace:s,name:e},t)=>x({createPartition:{keyspace:s,partition:e,site:t}}),Jt=({keyspace:s,name:e})=>x(
+{locate:{keyspace:s,partition:e}}),Qe=pe,Qt=({keyspace:s,name:e},t)=>x({move:{keyspace:s,partition:e,site:t,moveId:Qe()}}),
+es=({keyspace:s,name:e},t)=>x({pin:{keyspace:s,partition:e,site:t,moveId:Qe()}}),ts=({keyspace:s,name:e})=>x({pin:{keyspace:s,
+partition:e,moveId:Qe()}}),ss=(s,e,t)=>Q(n=>kt(n,{token:s,site:e,inParts:t}));function ns(s,{tag:e,timeoutMs:t,request:n,
+isTraced:i}){s.message(Et,r=>ce(r,{tag:e,timeoutMs:t,trace:i||void 0}).raw(n))}var is=s=>He(s,{ping:!0}),rs=(s,e)=>He(s,
+{demand:e}),et=({start:s="",end:e,prefix:t=""})=>({start:s,end:e,prefix:t});function os(s){let{key:e}=s;if(s.test==="exi\
 sts")return{key:e,exists:s.exists};let t=oi[s.is];if(t===void 0)throw new RangeError(`${s.is} is not a comparison`);switch(s.
 test){case"version":return{key:e,compare:t,version:s.operand};case"value":return{key:e,compare:t,value:s.operand};case"i\
-nteger":return{key:e,compare:t,integer:s.operand}}}function et(s){switch(s.kind){case"put":return{put:{key:s.key,value:s.
-value,ttlMs:te(s.ttlMs)}};case"remove":return{delete:s};case"add":return{add:s};case"get":return{get:s};case"max":return{
-max:s};case"enqueue":return{enqueue:{...s,delayMs:te(s.delayMs)}};case"removeRange":return{deleteRange:{limit:ai(s.limit),
-...Qe(s)}}}}function tt(s){if(!(s<=ri))throw new w(E("too_many_steps",`${s} steps are too many`))}function te(s){if(s!==
+nteger":return{key:e,compare:t,integer:s.operand}}}function tt(s){switch(s.kind){case"put":return{put:{key:s.key,value:s.
+value,ttlMs:ee(s.ttlMs)}};case"remove":return{delete:s};case"add":return{add:s};case"get":return{get:s};case"max":return{
+max:s};case"enqueue":return{enqueue:{...s,delayMs:ee(s.delayMs)}};case"removeRange":return{deleteRange:{limit:ai(s.limit),
+...et(s)}}}}function st(s){if(!(s<=ri))throw new w(k("too_many_steps",`${s} steps are too many`))}function ee(s){if(s!==
 void 0){if(typeof s!="number"||s<0)throw new RangeError(`${s} is not a time in milliseconds`);return Math.ceil(s)}}function ai(s){
 if(s===void 0||typeof s=="number"&&s>=1)return s;throw new RangeError(`${s} is not a limit: it must be at least 1`)}var ci=2e3;async function*we(s,e,t,{zones:n,leaseMs:i,signal:r}){if(i!==void 0&&!(i>=1))throw new RangeError("leaseMs is\
- not a time");let o=new AbortController,a=r?AbortSignal.any([r,o.signal]):o.signal,c=pe(),d=new Map,u=[],h=()=>{},f=(l,g,m={})=>{
-let M={keyspace:e,...t,consumer:c,node:l,receipt:d.get(l)??"",leaseMs:g};return s.call("watch",I(e,`~feed~${l}`),zt(M),m)},
-p=l=>{if(!s.topology.nodes.has(l))return void d.delete(l);We(s,a,()=>f(l,i&&Math.ceil(i),{signal:a,timeoutMs:Ke})).then(
-m=>u.push({...m,node:l}),m=>u.push({error:m})).then(()=>h())};try{for(let l;;){if(l!==s.topology){l=s.topology;for(let oe of di(
-s,n).filter(Vs=>!d.has(Vs)))d.set(oe,void 0),p(oe)}for(;u.length===0;)await new Promise(oe=>h=oe);let g=u.shift();if("er\
-ror"in g)throw g.error;let{node:m,records:M,timers:T,receipt:re}=g;d.set(m,void 0);let js=()=>{d.set(m,re)};M.length+T.length>
-0&&(yield{records:M,timers:T,ack:js}),p(m)}}finally{o.abort();let l=g=>f(g,0,{timeoutMs:ci,isPatient:!1});await Promise.
-allSettled([...d.keys()].map(l))}}function di(s,e=[]){let t=[...s.topology.nodes.values()],n=e.find(i=>!t.some(r=>r.zone===
-i));if(n!==void 0)throw new w(E("no_such_site",`there is no zone named "${n}"`));return t.filter(i=>e.length===0||e.includes(
-i.zone)).map(i=>i.id)}var O=s=>({test:"exists",key:s,exists:!0}),D=s=>({test:"exists",key:s,exists:!1});function os(s,e,t){return{test:"versio\
-n",key:s,is:e,operand:t}}function G(s,e,t){return{kind:"put",key:s,value:e,ttlMs:t?.ttlMs}}var $=s=>({kind:"remove",key:s}),as=(s,e)=>({kind:"add",
-key:s,delta:e});function cs({name:s,...e}){return ee(t=>_t(t,{...e,partition:s}))}function ds(s){let{partition:e,...t}=Tt(new z(s));return{
-...t,name:e}}var Me="~transfer/out/",ye="~transfer/in/";async function us(s,e,t){let{id:n,source:i,destination:r,value:o}=s,a=[O(ye+n),
-D(e)],c=await xe(r.transact([$(ye+n),G(e,o)],{...t,when:a}));return c?.applied===!1&&c.failedCondition===1?"blocked":(await xe(
-i.delete(Me+n,t)),c?void 0:"destination_finished")}async function hs(s,e){let t=0;for await(let{id:n,record:i}of nt(s,ye,
+ not a time");let o=new AbortController,a=r?AbortSignal.any([r,o.signal]):o.signal,c=pe(),u=new Map,d=[],h=()=>{},f=(l,p,g={})=>{
+let S={keyspace:e,...t,consumer:c,node:l,receipt:u.get(l)??"",leaseMs:p};return s.call("watch",I(e,`~feed~${l}`),zt(S),g)},
+m=l=>{if(!s.topology.nodes.has(l))return void u.delete(l);Ye(s,a,()=>f(l,i&&Math.ceil(i),{signal:a,timeoutMs:je})).then(
+g=>d.push({...g,node:l}),g=>d.push({error:g})).then(()=>h())};try{for(let l;;){if(l!==s.topology){l=s.topology;for(let oe of di(
+s,n).filter(Ws=>!u.has(Ws)))u.set(oe,void 0),m(oe)}for(;d.length===0;)await new Promise(oe=>h=oe);let p=d.shift();if("er\
+ror"in p)throw p.error;let{node:g,records:S,timers:T,receipt:re}=p;u.set(g,void 0);let Vs=()=>{u.set(g,re)};S.length+T.length>
+0&&(yield{records:S,timers:T,ack:Vs}),m(g)}}finally{o.abort();let l=p=>f(p,0,{timeoutMs:ci,isPatient:!1});await Promise.
+allSettled([...u.keys()].map(l))}}function di(s,e=[]){let t=[...s.topology.nodes.values()],n=e.find(i=>!t.some(r=>r.zone===
+i));if(n!==void 0)throw new w(k("no_such_site",`there is no zone named "${n}"`));return t.filter(i=>e.length===0||e.includes(
+i.zone)).map(i=>i.id)}var N=s=>({test:"exists",key:s,exists:!0}),D=s=>({test:"exists",key:s,exists:!1});function as(s,e,t){return{test:"versio\
+n",key:s,is:e,operand:t}}function z(s,e,t){return{kind:"put",key:s,value:e,ttlMs:t?.ttlMs}}var U=s=>({kind:"remove",key:s}),cs=(s,e)=>({kind:"add",
+key:s,delta:e});function ds({name:s,...e}){return Q(t=>bt(t,{...e,partition:s}))}function us(s){let{partition:e,...t}=Tt(new G(s));return{
+...t,name:e}}var Me="~transfer/out/",ye="~transfer/in/";async function hs(s,e,t){let{id:n,source:i,destination:r,value:o}=s,a=[N(ye+n),
+D(e)],c=await xe(r.transact([U(ye+n),z(e,o)],{...t,when:a}));return c?.applied===!1&&c.failedCondition===1?"blocked":(await xe(
+i.delete(Me+n,t)),c?void 0:"destination_finished")}async function fs(s,e){let t=0;for await(let{id:n,record:i}of it(s,ye,
 e)){let r=s.sibling(i);if((await xe(r.get(i.key,e)))?.version===i.version)continue;let a=r.get(Me+n,e).then(c=>!c);await xe(
-a)&&(await s.delete(ye+n,e),t++)}return t}async function*nt(s,e,t){for await(let{key:n,value:i}of s.scan({...t,prefix:e})){
-let r;try{r=ds(i)}catch{throw new w(E("malformed",`${n} in ${s} is not a transfer's record`))}yield{id:n.slice(e.length),
-record:r}}}function xe(s){return s.catch(e=>H(e,"finished")?void 0:Promise.reject(e))}var K="~transfer/held/",it="~transfer/done/",hi=6e5,fi={missing:"the item is not in the source, or changed while the tra\
+a)&&(await s.delete(ye+n,e),t++)}return t}async function*it(s,e,t){for await(let{key:n,value:i}of s.scan({...t,prefix:e})){
+let r;try{r=us(i)}catch{throw new w(k("malformed",`${n} in ${s} is not a transfer's record`))}yield{id:n.slice(e.length),
+record:r}}}function xe(s){return s.catch(e=>H(e,"finished")?void 0:Promise.reject(e))}var K="~transfer/held/",rt="~transfer/done/",hi=6e5,fi={missing:"the item is not in the source, or changed while the tra\
 nsfer began",occupied:"the destination's key is in use",not_begun:"the transfer did not begin",blocked:"the destination'\
 s key came into use: free it, or finish the transfer with another",destination_finished:"the destination has finished, a\
 nd takes no item",interrupted:"the transfer was interrupted, so finish the source's unfinished transfers"},j=class extends Error{name="\
@@ -244,128 +246,128 @@ TransferError";reason;constructor(e,t){super(fi[e]+(t?`: ${t.message}`:""),t&&{c
 let{keyspace:i,name:r,sourceKeyspace:o,sourceKey:a}=n;this.id=e,this.source=t,this.sourceKey=a||void 0,this.value=n.value,
 !a||o===t.keyspace?[this.destination,this.key]=[t.sibling(n),n.key]:i===o?[this.destination,this.key]=[t.sibling({keyspace:t.
 keyspace,name:r}),n.key]:[this.destination,this.key]=[t,a]}async finish({as:e=this.key,...t}={}){let n=Ee(t),r=await(this.
-sourceKey?this.#e(S(e),this.sourceKey,n):us(this,e,n)).catch(rt("interrupted"));if(r)throw new j(r)}async#e(e,t,n){let i="\
+sourceKey?this.#e(E(e),this.sourceKey,n):hs(this,e,n)).catch(ot("interrupted"));if(r)throw new j(r)}async#e(e,t,n){let i="\
 blocked";try{if((await this.#t(this.destination,e,"delivered",n)).applied)return}catch(a){if(!H(a,"finished"))throw a;await this.#t(
 this.source,t,"returned",n),i="destination_finished"}if(await this.source.get(K+this.id,n))return i;let r=await this.source.
-get(it+this.id,n);if(r)return r.text==="delivered"?void 0:"destination_finished";let o="the source has neither the parce\
-l nor its receipt";throw new w({reason:"request_id_expired",fate:"unknown",message:o})}#t(e,t,n,i){let r=G(it+this.id,n,
-{ttlMs:hi}),o={when:[O(K+this.id)],do:[$(K+this.id),r]};return xs(this.source,o,e,ws(t,this.value),i)}};async function fs(s,e,t,n){
-let i=await s.get(e,n).catch(rt("not_begun"));if(!i)throw new j("missing");await ys(s,ms(i),t,ws(n.as??i.key,i.value),n)}
-async function ls(s,e,t,n){let i=s.newRequestId(),r={keyspace:t.keyspace,name:t.name,key:S(n.as??e.key),value:Uint8Array.
-from(e.value),sourceKeyspace:s.keyspace,sourceKey:e.key},o=ms(e);return o.when.push(D(K+i),D(it+i)),o.do.push(G(K+i,cs(r))),
-await ys(s,o,t,{when:[D(r.key)],do:[]},n),new Se(i,s,r)}async function ps(s,e){let[t,n]=[[],Ee(e)];for(let i of[Me,K])for await(let{
-id:r,record:o}of nt(s,i,n))t.push(new Se(r,s,o));return t}function gs(s,e){return hs(s,Ee(e))}function ms({key:s,version:e}){
-return{when:[O(s),os(s,"==",e)],do:[$(s)]}}function ws(s,e){return{when:[D(s)],do:[G(s,e)]}}async function ys(s,e,t,n,i){
-let r=await xs(s,e,t,n,Ee(i)).catch(o=>rt(o?.fate==="unknown"?"interrupted":"not_begun")(o));if(!r.applied)throw new j(r.
-failedCondition<e.when.length?"missing":"occupied")}function xs(s,e,t,n,i){let r=s.keyspace===t.keyspace&&s.name===t.name?
+get(rt+this.id,n);if(r)return r.text==="delivered"?void 0:"destination_finished";let o="the source has neither the parce\
+l nor its receipt";throw new w({reason:"request_id_expired",fate:"unknown",message:o})}#t(e,t,n,i){let r=z(rt+this.id,n,
+{ttlMs:hi}),o={when:[N(K+this.id)],do:[U(K+this.id),r]};return Ms(this.source,o,e,ys(t,this.value),i)}};async function ls(s,e,t,n){
+let i=await s.get(e,n).catch(ot("not_begun"));if(!i)throw new j("missing");await xs(s,ws(i),t,ys(n.as??i.key,i.value),n)}
+async function ps(s,e,t,n){let i=s.newRequestId(),r={keyspace:t.keyspace,name:t.name,key:E(n.as??e.key),value:Uint8Array.
+from(e.value),sourceKeyspace:s.keyspace,sourceKey:e.key},o=ws(e);return o.when.push(D(K+i),D(rt+i)),o.do.push(z(K+i,ds(r))),
+await xs(s,o,t,{when:[D(r.key)],do:[]},n),new Se(i,s,r)}async function gs(s,e){let[t,n]=[[],Ee(e)];for(let i of[Me,K])for await(let{
+id:r,record:o}of it(s,i,n))t.push(new Se(r,s,o));return t}function ms(s,e){return fs(s,Ee(e))}function ws({key:s,version:e}){
+return{when:[N(s),as(s,"==",e)],do:[U(s)]}}function ys(s,e){return{when:[D(s)],do:[z(s,e)]}}async function xs(s,e,t,n,i){
+let r=await Ms(s,e,t,n,Ee(i)).catch(o=>ot(o?.fate==="unknown"?"interrupted":"not_begun")(o));if(!r.applied)throw new j(r.
+failedCondition<e.when.length?"missing":"occupied")}function Ms(s,e,t,n,i){let r=s.keyspace===t.keyspace&&s.name===t.name?
 [{in:s,when:[...e.when,...n.when],do:[...e.do,...n.do]}]:[{in:s,...e},{in:t,...n}];return s.trade(r,i)}var Ee=({signal:s,
-timeoutMs:e,onTrace:t})=>({signal:s,timeoutMs:e,onTrace:t});function rt(s){return e=>{throw e instanceof w?new j(s,e):e}}var pi=1e3,V=class s{keyspace;name;#e;#t;constructor(e,t,n){this.keyspace=t,this.name=n,this.#e=e,this.#t=I(t,n)}toString(){
-return this.#t.name}async get(e,t){return(await this.lookUp(e,t)).item}async lookUp(e,t){return this.#n("read",Bt(this,e,
+timeoutMs:e,onTrace:t})=>({signal:s,timeoutMs:e,onTrace:t});function ot(s){return e=>{throw e instanceof w?new j(s,e):e}}var pi=1e3,V=class s{keyspace;name;#e;#t;constructor(e,t,n){this.keyspace=t,this.name=n,this.#e=e,this.#t=I(t,n)}toString(){
+return this.#t.name}async get(e,t){return(await this.lookUp(e,t)).item}async lookUp(e,t){return this.#n("read",$t(this,e,
 t),t)}scan(e={}){return this.#s(B(e))}async*#s(e){let{limit:t=1/0,start:n,end:i,atLeast:r}=e;for(;t>0;){let o=Math.min(t,
-pi),{items:a,next:c,version:d,ageMs:u}=await this.page({...e,start:n,end:i,limit:o,atLeast:r});if(u!==void 0&&(r=d),yield*a,
-c===void 0)return;t-=a.length,e.reverse?i=c:n=c}}async page(e={}){let t=Xe(this,e,e.limit,e.reverse);return this.#n("rea\
-d",t,e)}async count(e={}){return(await this.#n("read",Ut(this,e),e)).count}async put(e,t,n){return this.#r(n,i=>Gt(this,
-i,e,t,n?.ttlMs))}async delete(e,t){let n=await this.#r(t,i=>Kt(this,i,e));return n.applied&&n.results[0]===!0}async add(e,t,n){
-return(await this.transact([as(e,t)],n)).results[0]}async transact(e,t){return this.#r(t,n=>jt(this,n,t?.when??[],e))}async outcome(e,t){
-let n=Ht(this,e),{written:i,rejected:r}=await this.#n("read",n,t);return r?{applied:!1,rejection:new w(r)}:i}async destroy(e){
-return this.#r(e,t=>Wt(this,t))}async expireIn(e,t){return this.#r(t,n=>Yt(this,n,e??void 0))}watch(e){return gi(this.updates(
-e))}updates(e={}){return je(this.#i,B(e))}snapshot(e={}){return Ve(this.#i,B(e))}mirror(e={}){return Ot(this.#i,B(e))}async create(e=this.#e.
-dispatcher.identity.site,t){return this.#n("placement",Xt(this,e),t)}async locate(e){return this.#n("read",Zt(this),e)}async moveTo(e,t){
-return this.#n("placement",Jt(this,e),t)}async pin(e,t){return this.#n("placement",Qt(this,e),t)}async unpin(e){return this.#n(
-"placement",es(this),e)}transfer(e,t,n={}){return fs(this,e,t,B(n))}beginTransfer(e,t,n={}){return ls(this,e,t,n)}unfinishedTransfers(e={}){
-return ps(this,e)}sweepTickets(e={}){return gs(this,e)}sibling({keyspace:e,name:t}){return new s(this.#e,e,t)}trade(e,t){
-return this.#r(t,n=>me(n,e))}newRequestId(){return this.#e.newRequestId()}get#i(){return{page:(e,t,n)=>this.#n("read",Xe(
-this,e,t),{signal:n,isPatient:!0}),step:(e,t,n)=>this.#n("watch",Ft(this,e,t,n.credit),n),pause:(e,t)=>this.#e.pause(e,t)}}#n(e,t,n){
+pi),{items:a,next:c,version:u,ageMs:d}=await this.page({...e,start:n,end:i,limit:o,atLeast:r});if(d!==void 0&&(r=u),yield*a,
+c===void 0)return;t-=a.length,e.reverse?i=c:n=c}}async page(e={}){let t=Ze(this,e,e.limit,e.reverse);return this.#n("rea\
+d",t,e)}async count(e={}){return(await this.#n("read",Ht(this,e),e)).count}async put(e,t,n){return this.#r(n,i=>Kt(this,
+i,e,t,n?.ttlMs))}async delete(e,t){let n=await this.#r(t,i=>jt(this,i,e));return n.applied&&n.results[0]===!0}async add(e,t,n){
+return(await this.transact([cs(e,t)],n)).results[0]}async transact(e,t){return this.#r(t,n=>Vt(this,n,t?.when??[],e))}async outcome(e,t){
+let n=Ft(this,e),{written:i,rejected:r}=await this.#n("read",n,t);return r?{applied:!1,rejection:new w(r)}:i}async destroy(e){
+return this.#r(e,t=>Yt(this,t))}async expireIn(e,t){return this.#r(t,n=>Xt(this,n,e??void 0))}watch(e){return gi(this.updates(
+e))}updates(e={}){return Ve(this.#i,B(e))}snapshot(e={}){return We(this.#i,B(e))}mirror(e={}){return Dt(this.#i,B(e))}async create(e=this.#e.
+dispatcher.identity.site,t){return this.#n("placement",Zt(this,e),t)}async locate(e){return this.#n("read",Jt(this),e)}async moveTo(e,t){
+return this.#n("placement",Qt(this,e),t)}async pin(e,t){return this.#n("placement",es(this,e),t)}async unpin(e){return this.#n(
+"placement",ts(this),e)}transfer(e,t,n={}){return ls(this,e,t,B(n))}beginTransfer(e,t,n={}){return ps(this,e,t,n)}unfinishedTransfers(e={}){
+return gs(this,e)}sweepTickets(e={}){return ms(this,e)}sibling({keyspace:e,name:t}){return new s(this.#e,e,t)}trade(e,t){
+return this.#r(t,n=>me(n,e))}newRequestId(){return this.#e.newRequestId()}get#i(){return{page:(e,t,n)=>this.#n("read",Ze(
+this,e,t),{signal:n,isPatient:!0}),step:(e,t,n)=>this.#n("watch",Gt(this,e,t,n.credit),n),pause:(e,t)=>this.#e.pause(e,t)}}#n(e,t,n){
 return this.#e.call(e,this.#t,t,n)}#r(e,t){let n=e?.requestId,i=n||this.#e.newRequestId(),r=this.#e.call("write",this.#t,
-t(i),e,i);return n?r.catch(o=>J(o,n)):r}};function B(s){let e=g=>g instanceof Uint8Array?S(g):g,{prefix:t,start:n,end:i,
-as:r,reverse:o,limit:a,after:c,signal:d,timeoutMs:u,onTrace:h}=s,f={prefix:e(t),start:e(n),end:e(i),as:e(r)},{maxAgeMs:p,
-atLeast:l}=s;return{...f,maxAgeMs:p,atLeast:l,reverse:o,limit:a,after:c,signal:d,timeoutMs:u,onTrace:h}}async function*gi(s){
-for await(let{changes:e}of s)yield*e}async function*Ms(s,e,t,n){let i={group:"",queue:t,limit:n.limit};for await(let r of we(s,e,i,n)){r.ack();for(let{partition:o,
-key:a,payload:c,dueMs:d,attempt:u}of r.timers){let h=new V(s,e,o),f=async(g=[])=>(await h.transact([$(a),...g],{when:[O(
-a)]})).applied,[p,l]=[S(c),new Date(d)];yield{partition:h,key:a,payload:c,text:p,due:l,attempt:u,acknowledge:f}}}}var ke=class{#e;#t=new Map;#s=new Map;#i=()=>{};#n=!1;constructor(e){this.#e=e}set(e){let t=new Set(this.#n?[]:Array.from(
-e,n=>S(n)));for(let[n,{leaving:i}]of this.#t)t.has(n)||(this.#t.delete(n),this.#s.delete(n),i.abort());for(let n of t){if(this.#t.
+t(i),e,i);return n?r.catch(o=>Z(o,n)):r}};function B(s){let e=p=>p instanceof Uint8Array?E(p):p,{prefix:t,start:n,end:i,
+as:r,reverse:o,limit:a,after:c,signal:u,timeoutMs:d,onTrace:h}=s,f={prefix:e(t),start:e(n),end:e(i),as:e(r)},{maxAgeMs:m,
+atLeast:l}=s;return{...f,maxAgeMs:m,atLeast:l,reverse:o,limit:a,after:c,signal:u,timeoutMs:d,onTrace:h}}async function*gi(s){
+for await(let{changes:e}of s)yield*e}async function*Ss(s,e,t,n){let i={group:"",queue:t,limit:n.limit};for await(let r of we(s,e,i,n)){r.ack();for(let{partition:o,
+key:a,payload:c,dueMs:u,attempt:d}of r.timers){let h=new V(s,e,o),f=async(p=[])=>(await h.transact([U(a),...p],{when:[N(
+a)]})).applied,[m,l]=[E(c),new Date(u)];yield{partition:h,key:a,payload:c,text:m,due:l,attempt:d,acknowledge:f}}}}var ke=class{#e;#t=new Map;#s=new Map;#i=()=>{};#n=!1;constructor(e){this.#e=e}set(e){let t=new Set(this.#n?[]:Array.from(
+e,n=>E(n)));for(let[n,{leaving:i}]of this.#t)t.has(n)||(this.#t.delete(n),this.#s.delete(n),i.abort());for(let n of t){if(this.#t.
 has(n))continue;let i=new AbortController,r={leaving:i,mirror:this.#e(n,i.signal)};this.#t.set(n,r),this.#r(n,r)}}close(){
 this.#n=!0,this.set([]),this.#i()}async*[Symbol.asyncIterator](){try{for(;!this.#n;){let[e]=this.#s.values();if(!e){await new Promise(
 t=>this.#i=t);continue}this.#s.delete(e.partition),e.error?this.#t.delete(e.partition):this.#r(e.partition,this.#t.get(e.
 partition)),yield e}}finally{this.close()}}async#r(e,{mirror:t,leaving:n}){let i=await t.next().then(({value:r})=>({partition:e,
-snapshot:r}),r=>({partition:e,error:r}));n.signal.aborted||(this.#s.set(e,i),this.#i())}};var _e=class{#e;constructor(e){this.#e=e}get site(){return this.#e.dispatcher.identity.site}get zone(){return this.topology.
+snapshot:r}),r=>({partition:e,error:r}));n.signal.aborted||(this.#s.set(e,i),this.#i())}};var be=class{#e;constructor(e){this.#e=e}get site(){return this.#e.dispatcher.identity.site}get zone(){return this.topology.
 zones.find(e=>e.sites.includes(this.site)).name}get topology(){return this.#e.topology}get stats(){return{...this.#e.dispatcher.
-stats}}partition(e,t){return new V(this.#e,e,S(t))}mirrorMany(e,t={}){let n=B(t);return new ke((i,r)=>this.partition(e,i).
-mirror({...n,signal:r}))}async issue(e,t,n){let{lifetimeMs:i,prefix:r="",requestId:o}=n;if(o&&!n.birthZone){let g="with \
-a requestId, give the birthZone of its first attempt";throw new w(E("malformed",g))}let a=n.birthZone||this.zone,c=o||this.
-newRequestId(),d={keyspace:e,name:S(r)},u=Vt(d,c,a,i,t),h=I(e,c),{name:f,...p}=await this.#e.call("write",h,u,n,c).catch(
-g=>J(g,o,a));p.leader!==void 0&&this.#e.dispatcher.noteLeader(I(e,f),p.leader);let l=p.results;return{...p,results:l,partition:this.
+stats}}partition(e,t){return new V(this.#e,e,E(t))}mirrorMany(e,t={}){let n=B(t);return new ke((i,r)=>this.partition(e,i).
+mirror({...n,signal:r}))}async issue(e,t,n){let{lifetimeMs:i,prefix:r="",requestId:o}=n;if(o&&!n.birthZone){let p="with \
+a requestId, give the birthZone of its first attempt";throw new w(k("malformed",p))}let a=n.birthZone||this.zone,c=o||this.
+newRequestId(),u={keyspace:e,name:E(r)},d=Wt(u,c,a,i,t),h=I(e,c),{name:f,...m}=await this.#e.call("write",h,d,n,c).catch(
+p=>Z(p,o,a));m.leader!==void 0&&this.#e.dispatcher.noteLeader(I(e,f),m.leader);let l=m.results;return{...m,results:l,partition:this.
 partition(e,f)}}async trade(e,t){let n=t?.requestId,i=n||this.#e.newRequestId(),r=I(e[0]?.in.keyspace??"",e[0]?.in.name??
-""),o=this.#e.call("write",r,me(i,e,t?.decider),t,i);return n?o.catch(a=>J(a,n)):o}feed(e,t,n={}){return we(this.#e,e,{group:t,
-queue:""},n)}timers(e,t,n={}){return Ms(this.#e,e,t,n)}newRequestId(){return this.#e.newRequestId()}setToken(e){this.#e.
+""),o=this.#e.call("write",r,me(i,e,t?.decider),t,i);return n?o.catch(a=>Z(a,n)):o}feed(e,t,n={}){return we(this.#e,e,{group:t,
+queue:""},n)}timers(e,t,n={}){return Ss(this.#e,e,t,n)}newRequestId(){return this.#e.newRequestId()}setToken(e){this.#e.
 dispatcher.setIdentity({token:e.trim(),site:this.site},this.topology)}setSite(e){this.#e.setSite(e)}close(){this.#e.close()}[Symbol.
-dispose](){this.close()}};var Ss={now:()=>performance.now(),random:Math.random,setTimer(s,e){let t=setTimeout(e,s);return()=>clearTimeout(t)}},R=(s,e)=>e*
+dispose](){this.close()}};var Es={now:()=>performance.now(),random:Math.random,setTimer(s,e){let t=setTimeout(e,s);return()=>clearTimeout(t)}},R=(s,e)=>e*
 (1+s.random())/2;function W(s,e,t){return new Promise(n=>{if(t?.aborted)return n();let i=()=>{r(),t?.removeEventListener(
-"abort",i),n()},r=s.setTimer(e,i);t?.addEventListener("abort",i)})}var Es="7400";function ks(s){let e=s.map(t=>t.trim()).filter(Boolean);if(e.length===0)throw new TypeError("give the addr\
+"abort",i),n()},r=s.setTimer(e,i);t?.addEventListener("abort",i)})}var ks="7400";function bs(s){let e=s.map(t=>t.trim()).filter(Boolean);if(e.length===0)throw new TypeError("give the addr\
 ess of at least one node");return e.map(t=>{let n=_s(t.includes("://")?t:`https://${mi(t)}`);if(n&&/^https?:$/.test(n.protocol)&&
 !n.username&&!t.endsWith(":"))return n.origin;throw new TypeError(`"${t}" is not an address: write HOST, HOST:PORT, [IPV\
-6]:PORT or a URL`)})}function mi(s){let e=s.replace(/\/+$/,""),[,t="",n]=/^(.*):(\d+)$/.exec(e)??[],i=n&&(!ot(e)||ot(t)&&
-n===Es),[r,o]=i?[t,n]:[e,Es];return ot(r)?`[${r}]:${o}`:`${r}:${o}`}var ot=s=>_s(`https://[${s}]`)!==void 0;function _s(s){
+6]:PORT or a URL`)})}function mi(s){let e=s.replace(/\/+$/,""),[,t="",n]=/^(.*):(\d+)$/.exec(e)??[],i=n&&(!at(e)||at(t)&&
+n===ks),[r,o]=i?[t,n]:[e,ks];return at(r)?`[${r}]:${o}`:`${r}:${o}`}var at=s=>_s(`https://[${s}]`)!==void 0;function _s(s){
 try{return new URL(s)}catch{return}}var wi=200,yi=2e3;async function Y(s,e){let{urls:t,signal:n,timeoutMs:i,site:r=""}=e,o={authorization:`Bearer ${e.token}`};
-/^[ -~]+$/.test(r)&&(o["edgeward-site"]=r);let a=s.now();s.lookUp&&await s.lookUp(t,n);let c=new AbortController,d=y("un\
-reachable",`none of these answered: ${t.join(", ")}`),u,h=()=>c.abort(),f=s.setTimer(i,h);n?.addEventListener("abort",h),
-n?.aborted&&h();let p=new Map,l=async g=>{p.set(g,s.now()+yi);try{let m=await s.get(`${g}/v1/get-topology`,o,c.signal);u??=
-{...xi(JSON.parse(m),e),url:g,tookMs:s.now()-a},h()}catch(m){if(c.signal.aborted)return;d=m instanceof w?m:{...y("unreac\
-hable",`${g}: ${m}`),cause:m},d.fate==="refused"&&h()}p.delete(g)};for(let g=0;!c.signal.aborted;g++){let m=t[g%t.length],
-M=W(s,wi,c.signal),T=s.now()<(p.get(m)??0)?M:l(m);await(g+1<t.length?Promise.race([T,M]):M)}if(f(),n?.removeEventListener(
-"abort",h),u)return u;throw new w(n?.aborted?C(n):d)}function xi(s,{urlOf:e}){if(s.error){let{reason:c="unspecified",fate:d,
-message:u=""}=s.error;throw new w({reason:c,message:u,fate:d==="refused"?d:"retry"})}let t=new Map;for(let c of s.zones)
-for(let d of c.sites)for(let{id:u=0,client_address:h,public_url:f}of d.nodes??[]){let p=e(h,f||void 0);t.set(u,{id:u,url:p,
-site:d.name,zone:c.name})}let n=s.zones.map(({name:c,sites:d,round_trips_ms:u=[]})=>({name:c,sites:d.map(h=>h.name),roundTripsMs:u})),
+/^[ -~]+$/.test(r)&&(o["edgeward-site"]=r);let a=s.now();s.lookUp&&await s.lookUp(t,n);let c=new AbortController,u=y("un\
+reachable",`none of these answered: ${t.join(", ")}`),d,h=()=>c.abort(),f=s.setTimer(i,h);n?.addEventListener("abort",h),
+n?.aborted&&h();let m=new Map,l=async p=>{m.set(p,s.now()+yi);try{let g=await s.get(`${p}/v1/get-topology`,o,c.signal);d??=
+{...xi(JSON.parse(g),e),url:p,tookMs:s.now()-a},h()}catch(g){if(c.signal.aborted)return;u=g instanceof w?g:{...y("unreac\
+hable",`${p}: ${g}`),cause:g},u.fate==="refused"&&h()}m.delete(p)};for(let p=0;!c.signal.aborted;p++){let g=t[p%t.length],
+S=W(s,wi,c.signal),T=s.now()<(m.get(g)??0)?S:l(g);await(p+1<t.length?Promise.race([T,S]):S)}if(f(),n?.removeEventListener(
+"abort",h),d)return d;throw new w(n?.aborted?q(n):u)}function xi(s,{urlOf:e}){if(s.error){let{reason:c="unspecified",fate:u,
+message:d=""}=s.error;throw new w({reason:c,message:d,fate:u==="refused"?u:"retry"})}let t=new Map;for(let c of s.zones)
+for(let u of c.sites)for(let{id:d=0,client_address:h,public_url:f}of u.nodes??[]){let m=e(h,f||void 0);t.set(d,{id:d,url:m,
+site:u.name,zone:c.name})}let n=s.zones.map(({name:c,sites:u,round_trips_ms:d=[]})=>({name:c,sites:u.map(h=>h.name),roundTripsMs:d})),
 {cluster:i="",catalog_version:r=0,node:o=0}=s,a=s.one_socket??!1;return{topology:{cluster:i,catalogVersion:r,zones:n,nodes:t,
-oneSocket:a},node:t.get(o)}}var Mi=1e3,Si=2,bs={seeds:[],follow:s=>s.topology};async function vs(s,e,{topology:t,node:n,url:i,tookMs:r},o){let a=[...t.
-nodes.values()],c=t.zones.find(m=>m.sites.includes(o)),d=a.filter(m=>m.zone===c?.name),u=d.find(m=>m===n)??d[0],h=n??u,f=e.
-urls.filter(m=>a.every(M=>M.url!==m));if(!c||!h||!f.includes(i))return bs;let l=[...new Set([h,...d.slice(0,Si)])].map(m=>m.
-url);try{return await Y(s,{...e,urls:l,timeoutMs:Mi+2*r}),bs}catch(m){if(!(m instanceof w)||e.signal?.aborted)throw m}let g={
-seeds:f,url:i,follow(m){f.includes(m.url)&&(g.url=m.url);let M=new Map(m.topology.nodes);for(let T of u?[u]:m.topology.nodes.
-values())M.set(T.id,{...T,url:g.url});return{...m.topology,nodes:M,oneSocket:!1}}};return g}var Ei={firstRetry:0,laterRetry:1e3,overdueHedge:1e3,stallHedge:1800},be=class{#e=2e3;#t;constructor(e){this.#t=e}onSuccess(e){
+oneSocket:a},node:t.get(o)}}var Mi=1e3,Si=2,vs={seeds:[],follow:s=>s.topology};async function As(s,e,{topology:t,node:n,url:i,tookMs:r},o){let a=[...t.
+nodes.values()],c=t.zones.find(g=>g.sites.includes(o)),u=a.filter(g=>g.zone===c?.name),d=u.find(g=>g===n)??u[0],h=n??d,f=e.
+urls.filter(g=>a.every(S=>S.url!==g));if(!c||!h||!f.includes(i))return vs;let l=[...new Set([h,...u.slice(0,Si)])].map(g=>g.
+url);try{return await Y(s,{...e,urls:l,timeoutMs:Mi+2*r}),vs}catch(g){if(!(g instanceof w)||e.signal?.aborted)throw g}let p={
+seeds:f,url:i,follow(g){f.includes(g.url)&&(p.url=g.url);let S=new Map(g.topology.nodes);for(let T of d?[d]:g.topology.nodes.
+values())S.set(T.id,{...T,url:p.url});return{...g.topology,nodes:S,oneSocket:!1}}};return p}var Ei={firstRetry:0,laterRetry:1e3,overdueHedge:1e3,stallHedge:1800},_e=class{#e=2e3;#t;constructor(e){this.#t=e}onSuccess(e){
 this.#e=Math.min(this.#e+.2+Number(e),2e3)}onTick(e){this.#e=Math.min(this.#e+(e-this.#t)*.1,2e3),this.#t=e}spend(e){let t=this.#e>=
 Ei[e]+1;return t&&this.#e--,t}};var ki={calls:{least:30,most:30},recovery:{least:200,most:200},watches:{least:200,most:5e3},nothing:{least:2e3,most:16e3}},
-_i=.75,_={None:0,Stalled:1,Silent:2,Dead:3},ve=class{#e;#t=_.None;#s;#i;#n;#r;#o=0;#a=0;#c=-1/0;#d;constructor(e,t){this.#s=
-this.#r=e,this.#e=t}get roundTripMs(){return this.#e}get suspicion(){return this.#t}get uploadMs(){return this.#a*1e-4}isStarved(e){
-return e<this.#c}isInSlowMessage(e){return e-(this.#d??e)>=this.#e+20}onSent(e,t,n){this.#a+=t,this.#s=Math.min(this.#s,
-e+this.#l(n,"batch"))}onHeard(e,t,n){if(this.#d=t==="part"?this.#d??e:void 0,t==="pong"&&this.#i!==void 0){let i=Math.min(
-e-this.#i,4*this.#e+4);this.#e+=(i-this.#e)/4,this.#i=void 0}this.#u(e)>=120&&(this.#c=e+5e3),t!=="part"&&(this.#o=Math.
-max(e-this.#r,_i*this.#o),this.#r=e),this.#s=e+this.#l(n,t),this.#n=void 0,this.#a=0,this.#t=_.None}onSaidDown(){this.#n&&
+bi=.75,_={None:0,Stalled:1,Silent:2,Dead:3},ve=class{#e;#t=_.None;#s;#i;#n;#r;#a=0;#o=0;#d=-1/0;#c;constructor(e,t){this.#s=
+this.#r=e,this.#e=t}get roundTripMs(){return this.#e}get suspicion(){return this.#t}get uploadMs(){return this.#o*1e-4}isStarved(e){
+return e<this.#d}isInSlowMessage(e){return e-(this.#c??e)>=this.#e+20}onSent(e,t,n){this.#o+=t,this.#s=Math.min(this.#s,
+e+this.#l(n,"batch"))}onHeard(e,t,n){if(this.#c=t==="part"?this.#c??e:void 0,t==="pong"&&this.#i!==void 0){let i=Math.min(
+e-this.#i,4*this.#e+4);this.#e+=(i-this.#e)/4,this.#i=void 0}this.#u(e)>=120&&(this.#d=e+5e3),t!=="part"&&(this.#a=Math.
+max(e-this.#r,bi*this.#a),this.#r=e),this.#s=e+this.#l(n,t),this.#n=void 0,this.#o=0,this.#t=_.None}onSaidDown(){this.#n&&
 (this.#n.isSaidDown=!0)}takePing(e){return this.#n||e<this.#s?!1:(this.#i??=e,this.#n={since:e,excusedMs:this.uploadMs},
 !0)}judge(e,t,n){if(!this.#n)return;this.#n.excusedMs+=Math.min(t,e-this.#n.since);let i=this.#u(e),r=n?3e3:0,o=4+this.#e/
 2,a=this.#n.isSaidDown?Math.min(o,120):120,c=_.None;return i>=2e3+r?c=_.Dead:i>=a+r?c=_.Silent:i>=o&&(c=_.Stalled),c>this.#t?
 this.#t=c:void 0}#u(e){return this.#n?e-(this.#n.since+this.#n.excusedMs+this.#e):0}#l(e,t){if(t==="part")return 100;let{
-least:n,most:i}=ki[e];return Math.min(e!=="calls"||t==="pong"?Math.max(2*this.#o,n):2*this.#e+4,i)}};var bi=16<<20;function Rs(s){return new Map(Object.entries(s).map(([e,t])=>[t,e]))}var vi=Rs(U),Ai=Rs(St),Ae=class{#e;read(e){
-let t=As(e);if(!t.part)return t;let n=(this.#e??=new N).raw(t.part.bytes);if(n.length>bi)throw new RangeError("a batch i\
-s too large");return t.part.isLast?As(n.take()):void 0}};function As(s){let e=At(new z(s)),{callLimit:t,destinationLimit:n,
-maxWaitMs:i,minTimeMs:r,avoid:o,slow:a}=e,{catalogVersion:c,pong:d,receiving:u,down:h}=e,f={callLimit:t,destinationLimit:n,
-maxWaitMs:i,minTimeMs:r,avoid:o,slow:a},p={replies:e.replies.map(Ti),advice:f,catalogVersion:c,pong:d,receiving:u,down:h};
-return e.part.length>0&&(p.part={bytes:e.part,isLast:!1}),e.lastPart.length>0&&(p.part={bytes:e.lastPart,isLast:!0}),e.error&&
-(p.error=ct(e.error)),p}function Ti(s){let e={tag:s.tag,response:Ri(s)};s.successor!==void 0&&(e.successor=s.successor),
-s.more&&(e.more=!0),s.error&&(e.error=ct(s.error));for(let t of s.trace){let[n,i]=[e.stages??={},he[t.stage]??"unknown"];
-n[i]=(n[i]??0)+t.micros/1e3}return e}function Ri(s){if(s.write)return at(s.write);if(s.get){let{version:e,leader:t,item:n}=s.
-get;return{version:e,leader:t,item:n&&se(n),...Ts(s.get)}}if(s.scan){let{version:e,leader:t,items:n,next:i}=s.scan;return{
-version:e,leader:t,items:n.map(se),next:i,...Ts(s.scan)}}if(s.watch)return{...s.watch,changes:s.watch.changes.map(Pi)};if(s.
-feed)return{...s.feed,records:s.feed.records.map(Ci)};if(s.outcome){let{leader:e,written:t,rejected:n}=s.outcome;return{
-leader:e,written:t&&at(t),rejected:n&&ct(n)}}if(s.location){let{version:e,leader:t,site:n,zone:i,bytes:r,pinned:o}=s.location;
-return{version:e,leader:t,site:n,zone:i,bytes:r,pinned:o}}return s.issued?Ni(s.issued):s.count}var Ii=2**32-1,Ts=({ageMs:s})=>s===
-void 0?{}:{ageMs:s===Ii?1/0:s},ct=({reason:s,fate:e,message:t,leader:n,retryAfterMs:i})=>({reason:vi.get(s)??"unspecifie\
-d",fate:Ai.get(e)??"unknown",message:t,leader:n,retryAfterMs:i||void 0}),qi=864e13;function se({key:s,value:e,version:t,
-expiresAtMs:n}){return new ue(s,e,t,n===void 0?void 0:new Date(Math.min(n,qi)))}function at({version:s,leader:e,failedCondition:t,
+least:n,most:i}=ki[e];return Math.min(e!=="calls"||t==="pong"?Math.max(2*this.#a,n):2*this.#e+4,i)}};var _i=16<<20;function Is(s){return new Map(Object.entries(s).map(([e,t])=>[t,e]))}var vi=Is($),Ai=Is(St),Ae=class{#e;read(e){
+let t=Ts(e);if(!t.part)return t;let n=(this.#e??=new O).raw(t.part.bytes);if(n.length>_i)throw new RangeError("a batch i\
+s too large");return t.part.isLast?Ts(n.take()):void 0}};function Ts(s){let e=At(new G(s)),{callLimit:t,destinationLimit:n,
+maxWaitMs:i,minTimeMs:r,avoid:o,slow:a,cutOff:c}=e,{catalogVersion:u,pong:d,receiving:h,down:f}=e,m={callLimit:t,destinationLimit:n,
+maxWaitMs:i,minTimeMs:r,avoid:o,slow:a,cutOff:c},l={replies:e.replies.map(Ti),advice:m,catalogVersion:u,pong:d,receiving:h,
+down:f};return e.part.length>0&&(l.part={bytes:e.part,isLast:!1}),e.lastPart.length>0&&(l.part={bytes:e.lastPart,isLast:!0}),
+e.error&&(l.error=dt(e.error)),l}function Ti(s){let e={tag:s.tag,response:Ri(s)};s.successor!==void 0&&(e.successor=s.successor),
+s.more&&(e.more=!0),s.error&&(e.error=dt(s.error));for(let t of s.trace){let[n,i]=[e.stages??={},he[t.stage]??"unknown"];
+n[i]=(n[i]??0)+t.micros/1e3}return e}function Ri(s){if(s.write)return ct(s.write);if(s.get){let{version:e,leader:t,item:n}=s.
+get;return{version:e,leader:t,item:n&&te(n),...Rs(s.get)}}if(s.scan){let{version:e,leader:t,items:n,next:i}=s.scan;return{
+version:e,leader:t,items:n.map(te),next:i,...Rs(s.scan)}}if(s.watch)return{...s.watch,changes:s.watch.changes.map(Pi)};if(s.
+feed)return{...s.feed,records:s.feed.records.map(qi)};if(s.outcome){let{leader:e,written:t,rejected:n}=s.outcome;return{
+leader:e,written:t&&ct(t),rejected:n&&dt(n)}}if(s.location){let{version:e,leader:t,site:n,zone:i,bytes:r,pinned:o}=s.location;
+return{version:e,leader:t,site:n,zone:i,bytes:r,pinned:o}}return s.issued?Oi(s.issued):s.count}var Ii=2**32-1,Rs=({ageMs:s})=>s===
+void 0?{}:{ageMs:s===Ii?1/0:s},dt=({reason:s,fate:e,message:t,leader:n,retryAfterMs:i})=>({reason:vi.get(s)??"unspecifie\
+d",fate:Ai.get(e)??"unknown",message:t,leader:n,retryAfterMs:i||void 0}),Ci=864e13;function te({key:s,value:e,version:t,
+expiresAtMs:n}){return new ue(s,e,t,n===void 0?void 0:new Date(Math.min(n,Ci)))}function ct({version:s,leader:e,failedCondition:t,
 results:n}){return t===void 0?{applied:!0,version:s,leader:e,results:n.map(Li)}:{applied:!1,version:s,leader:e,failedCondition:t}}
-var Li=s=>s.existed??s.sum??s.max??s.deletedRange??(s.got?.item&&se(s.got.item)),Pi=({version:s,edits:e})=>({version:s,edits:e.
-map(t=>Is(t,s))});function Is({kind:s,key:e,value:t,expired:n,expiresAtMs:i},r){switch(s){case ae.put:return{kind:"put",
-key:e,item:se({key:e,value:t,version:r,expiresAtMs:i})};case ae.deleted:return{kind:"deleted",key:e,expired:n};case ae.partition_deleted:
-return{kind:"partition_deleted",expired:n};default:throw new RangeError(`an edit is of the unknown kind ${s}`)}}function Ci(s){
+var Li=s=>s.existed??s.sum??s.max??s.deletedRange??(s.got?.item&&te(s.got.item)),Pi=({version:s,edits:e})=>({version:s,edits:e.
+map(t=>Cs(t,s))});function Cs({kind:s,key:e,value:t,expired:n,expiresAtMs:i},r){switch(s){case ae.put:return{kind:"put",
+key:e,item:te({key:e,value:t,version:r,expiresAtMs:i})};case ae.deleted:return{kind:"deleted",key:e,expired:n};case ae.partition_deleted:
+return{kind:"partition_deleted",expired:n};default:throw new RangeError(`an edit is of the unknown kind ${s}`)}}function qi(s){
 let{partition:e,edition:t,version:n,pinned:i}=s,r=s.expiresAtMs===void 0?void 0:new Date(s.expiresAtMs),[o,a]=[{partition:e,
-edition:t,version:n,expiresAt:r,pinned:i},new Date(s.timeMs)];switch(s.event){case P.change:{let c=s.edits.map(f=>{let{oldValue:p,
-oldValueOmitted:l=!1}=f;return{...Is(f,n),oldValue:p,oldValueOmitted:l}}),d=s.tradeId?{id:s.tradeId,partners:s.partners}:
-void 0,[u,h]=[s.subject||void 0,s.requestId||void 0];return{...o,event:"change",time:a,subject:u,requestId:h,trade:d,edits:c,
+edition:t,version:n,expiresAt:r,pinned:i},new Date(s.timeMs)];switch(s.event){case P.change:{let c=s.edits.map(f=>{let{oldValue:m,
+oldValueOmitted:l=!1}=f;return{...Cs(f,n),oldValue:m,oldValueOmitted:l}}),u=s.tradeId?{id:s.tradeId,partners:s.partners}:
+void 0,[d,h]=[s.subject||void 0,s.requestId||void 0];return{...o,event:"change",time:a,subject:d,requestId:h,trade:u,edits:c,
 wasEmpty:s.wasEmpty}}case P.settings:return{...o,event:"settings",step:s.step,time:a,subject:s.subject||void 0};case P.gap:
 return{...o,event:"gap",after:s.after};case P.restored:return{...o,event:"restored",time:a};case P.replaced:return{...o,
-event:"replaced",time:a};case P.state:return{...o,event:"state",start:s.start,end:s.end,items:s.items.map(se)};default:throw new RangeError(
-`a record is of the unknown event ${s.event}`)}}function Ni({partition:s,endsAtMs:e,write:t}){let n=t&&at(t);if(!n?.applied)
+event:"replaced",time:a};case P.state:return{...o,event:"state",start:s.start,end:s.end,items:s.items.map(te)};default:throw new RangeError(
+`a record is of the unknown event ${s.event}`)}}function Oi({partition:s,endsAtMs:e,write:t}){let n=t&&ct(t);if(!n?.applied)
 throw new RangeError("a new partition comes without its first write");return{...n,name:s,endsAt:new Date(e)}}var Te=class{#e=[];#t=[];push(e){this.#e.push(e)}unshift(e){this.#t.push(e)}shift(){return this.#t.length===0&&([this.#t,
 this.#e]=[this.#e.reverse(),this.#t]),this.#t.pop()}},X=class{#e;#t=new Map;#s=new Te;#i=0;#n=0;constructor(e){this.#e=e}get size(){
 return this.#i}push(e){let t=this.#e(e);this.#t.get(t)?.add(e)||(this.#t.set(t,new Set([e])),this.#s.push(t)),this.#i++}shift(){
@@ -382,163 +384,173 @@ clear(i);return t}};var Ie=class{#e=new Map;#t=new Map;get holdsNone(){return th
 t}countAwaited(e,t){let n=this.#s(e)+t;n>0?this.#e.set(e,n):this.#e.delete(e)}hold(e){let t=this.#t.get(e.destination)??
 new X(n=>n.route.name);this.#t.set(e.destination,t),t.push(e)}release(e){for(let[t,n]of this.#t)if(!(this.#s(t)>=e))return this.#t.
 delete(t),n.size>1&&this.#t.set(t,n),n.shift()}delete(e){let t=this.#t.get(e.destination);t?.delete(e),t?.size===0&&this.#t.
-delete(e.destination)}leading(e){return[...this.#t.values()].flatMap(t=>t.leading(e))}#s(e){return this.#e.get(e)??0}};var Oi=65536,Di=262144,$i=20,qs={callLimit:0,destinationLimit:0,maxWaitMs:0,minTimeMs:0,avoid:!1,slow:!1},k={Good:0,Slow:1,
-Avoided:2,Unreachable:3},qe=class{node;keepalive;#e;#t;#s=new N;#i=new Ie;#n=new X(e=>e.route.name);#r=new Set;#o=0;#a=qs;#c=0;#d=0;#u=-1/0;constructor(e,t,n,i){
-this.node=e,this.keepalive=n,this.#e=t,this.#t=i}get standing(){return this.#a===qs||this.keepalive.suspicion>=_.Silent?
-k.Unreachable:this.#a.avoid?k.Avoided:this.#a.slow?k.Slow:k.Good}get isStalled(){return this.keepalive.suspicion!==_.None}get isInExcess(){
-return this.#a.maxWaitMs>0}get hasRoom(){return this.#i.holdsNone&&this.#l}get isIdle(){return this.#r.size===0&&!this.#g}get awaited(){
-return[...this.#r]}get held(){return this.#f(()=>!0)}movable(e){return this.held.filter(t=>this.#a.avoid||this.#m(e,t))}advise(e){
-this.#a=e}onHeard(e,t){this.keepalive.onHeard(e,t,this.#p),this.sendHeld(e)}pingIfDue(e){let t=this.keepalive.takePing(e);
-return t&&ns(this.#M(0)),t}noteNewCall(){this.#d++}offer(e,t){let n=this.#m(e,t);if(this.#i.isClear(t.destination,this.#h)&&
-n)return this.#x(e,t);t.place="held",t.node=this.node,n?this.#i.hold(t):this.#n.push(t),this.#t.set(t,t.cutoff),this.keepalive.
-onSent(e,0,"calls")}sendHeld(e){for(;this.#g;){let n=this.#a.minTimeMs===0&&this.#n.size>0&&this.#l?this.#n.shift():this.#i.
-release(this.#h);if(!n)return;this.#m(e,n)?this.#x(e,n):this.#n.push(n)}}findExcess(e){return!this.isInExcess||e<this.#u?
-[]:(this.#u=e+$i,this.#f(t=>e-t.waitingSince>this.#a.maxWaitMs))}forget(e){e.place==="held"&&[this.#i,this.#n].forEach(t=>t.
-delete(e)),this.#r.delete(e)&&(this.#i.countAwaited(e.destination,-1),e.kind==="watch"&&this.#o--)}close(){this.#s.clear()}get#l(){
-return this.#h===1/0}get#h(){return this.standing>k.Slow||this.#e.bufferedAmount>=Di?0:this.#c<this.#a.callLimit?1/0:Math.
-min(this.#a.destinationLimit,(this.#r.size-this.#o)/2)}get#g(){return!this.#i.holdsNone||this.#n.size>0}get#p(){return this.#r.
-size>this.#o||this.#g?"calls":this.#a.avoid||this.#a.slow?"recovery":this.#o>0?"watches":"nothing"}#m(e,t){return this.#a.
-minTimeMs===0||t.hasTimeLeft(e,this.#a.minTimeMs)}#f(e){return this.#n.leading(e).concat(this.#i.leading(e))}#x(e,t){let n=t.
-beginAttempt(e,this.node,this.keepalive.roundTripMs);ss(this.#M(n.request.length),n),this.#c++,this.#r.add(t),this.#i.countAwaited(
-t.destination,1),t.kind==="watch"&&this.#o++,this.keepalive.onSent(e,n.request.length,this.#p),this.#t.set(t,t.overdueAt(
-e+this.keepalive.uploadMs))}#M(e){return this.#s.length+e>Oi&&this.#S(),this.#s.length===0&&queueMicrotask(()=>this.#S()),
-this.#s}#S(){this.#s.length>0&&this.#e.send(is(this.#s,this.#d).take())}};var v=2,Bi=3,Ui=3e3,Ls=20,Hi=500,Fi=100,Ps=3,zi=500,Gi=2e3,Ki=2,dt={dials:0,at:-1/0,gapMs:0},ut=s=>s.stream?.standing??k.
-Unreachable,Z=s=>ut(s)<=k.Slow,ne=s=>s.socket!==void 0&&!s.stream,Le=class{#e;#t;#s=new Map;#i=[];#n=v;#r=[];#o=0;#a;#c;#d=new Map;constructor(e,t){
-this.#e=e,this.#t=t}setTopology(e,t,n){let i=this.#s,r=c=>i.get(c.id)?.node.url===c.url,o=ji(t,n,c=>r(c)?-1:this.#e.random());
-this.#s=new Map,this.#d=t.nodes,this.#i=o.map(({nodes:c,roundTripMs:d},u)=>({links:c.map(f=>{let p=r(f)?i.get(f.id):{node:f,
-tier:u,since:e,failures:0};return p.tier=u,this.#s.set(f.id,p),p}),roundTripMs:d})),this.#a=t.oneSocket?this.#a??dt:void 0,
-this.#h(Math.min(this.#n,o.length)),this.#o=e;let a=new Set(this.#r);return[...i.values()].flatMap(c=>a.has(c)?[]:this.#f(
-e,c))}closeAll(e){return this.#a&&=dt,this.#h(v),this.#o=e,this.#c=void 0,[...this.#s.values()].flatMap(t=>this.#f(e,t))}close(e,t,n){
-let i=this.#s.get(t),{failures:r}=i,[o]=this.#f(e,i),a=Math.min(Ls*2**r,Hi);i.since=e+(n.retryAfterMs??0)+R(this.#e,a),i.
-failures=r+1,this.#t.onClosed(o,n)}stream(e){return this.#s.get(e)?.stream}get streams(){return this.#r.map(e=>e.stream).
-filter(e=>e!==void 0)}get bestStanding(){return Math.min(k.Unreachable,...this.#r.map(ut))}get isSettled(){let e=this.#r;
-return e.some(Z)&&!e.some(ne)}get siteLeader(){return this.#c}wayTo(e){let t=this.#s.get(e);if(t&&t.tier<v&&Z(t))return"\
-direct";let n=this.#d.get(e);return n?`zone ${n.zone}`:"unknown"}standIn(e,t){let n=r=>(this.#s.get(r)?.tier??1/0)<v,i=n(
-e)||n(t)?t:this.#c;return i===void 0?void 0:this.stream(i)}noteLeader(e){this.#s.get(e)?.tier===0&&(this.#c=e)}isZoneStarved(e){
-let t=this.#r.filter(n=>n.tier<v);return 2*t.filter(n=>n.stream?.keepalive.isStarved(e)).length>t.length}choose(e,t,n,i){
-let r=n===void 0?void 0:this.#s.get(n)?.node.site,o,a=1/0,c=u=>{if(!Z(u)||i?.(u.stream)===!1)return!1;let h=(u.node.id===
-n?8:0)+(u.tier>=v?4:0)+(ut(u)===k.Slow?2:0)+(u.node.site===r?1:0);return h<a&&(o=u.stream,a=h),h===0},d=t===void 0?void 0:
-this.#s.get(t);if(d&&d.tier<v&&c(d))return o;for(let{links:u}of this.#i.slice(0,this.#n))if(u.some((h,f)=>c(u[(e+f)%u.length])))
-break;return o}maintain(e,t){for(let n of this.#r.filter(ne))n.since=Math.min(e,n.since+t),!(e-n.since<Ui)&&this.close(e,
-n.node.id,y("unreachable",`${n.node.url} did not answer`));if(this.#a)return this.#u(e);this.#g(e);for(let n of this.#r)
-!n.socket&&e>=n.since&&this.#p(e,n);return[]}#u(e){let t=this.#r.find(Z),n=t?t.tier<v?0:v:1/0,i=[];for(let r of this.#r){
-if(r.tier<n||r===t)continue;(ne(r)||Z(r)||r.stream?.isIdle)&&i.push(...this.#f(e,r)),r.failures=0}return n===0?this.#a=dt:
-this.#l(e,this.#i.slice(0,n)),i}#l(e,t){let{dials:n,at:i,gapMs:r}=this.#a,o=t.some(d=>d.links.some(ne))?zi:0;if(e-i<Math.
-max(r,o))return;let[a]=t.flatMap(({links:d})=>d.filter(ne).length<Ki?d:[]).filter(d=>!d.socket&&e>=d.since).map(d=>({link:d,
-lot:d.tier+this.#e.random()})).sort((d,u)=>d.link.failures-u.link.failures||d.lot-u.lot);if(!a)return;let c=Math.min(Ls*
-2**n,Gi);this.#a={dials:n+1,at:e,gapMs:R(this.#e,c)},this.#p(e,a.link)}#h(e){this.#n=this.#a?this.#i.length:e,this.#r=this.#i.
-slice(0,this.#n).flatMap(t=>t.links)}#g(e){let t=this.#i[this.#n-1],n=this.#i.findIndex(i=>i.links.some(Z));if(n<0){let i=Fi+
-Ps*t.roundTripMs,r=this.#r.every(o=>o.failures>0);this.#n<this.#i.length&&(r||e-this.#o>=i)&&(this.#h(this.#n+1),this.#o=
-e)}else if(this.#n>Math.max(v,n+1)&&t.links.every(i=>i.stream?.isIdle??!0)){for(let i of t.links)this.#f(e,i);this.#h(this.#n-
-1)}}#p(e,t){let{id:n,url:i}=t.node,r=f=>this.close(this.#e.now(),n,f),o=f=>r(y("unreachable",`${i}: ${f}`)),a=f=>(...p)=>{
-t.socket===h&&f(...p)},c=new Ae,d=()=>t.stream&&this.#t.onHeard(t.stream),u=f=>{let p;try{p=c.read(f)}catch(l){return o(
-l)}if(!p)return d();if(p.error)return r(p.error);this.#t.onHeard(t.stream??=this.#m(t,h),p)},h;try{h=this.#e.open(`${i.replace(
-/^http/,"ws")}/v1/stream`,"edgeward.v1",{onOpen:a(()=>h.send(this.#t.hello())),onBytes:a(d),onMessage:a(u),onClose:a(o)})}catch(f){
-return o(f)}t.socket=h,t.since=e}#m(e,t){let n=this.#e.now(),i=(n-e.since)/(2*Ps),r=new ve(n,Math.max(this.#i[e.tier].roundTripMs,
-i));return e.failures=0,new qe(e.node.id,t,r,this.#t.timers)}#f(e,t){let{socket:n,stream:i}=t;return Object.assign(t,{socket:void 0,
-stream:void 0,since:e,failures:0}),i?.close(),n?.close(),i?[i]:[]}};function ji(s,e,t){let n=s.zones.find(a=>a.sites.includes(
-e));if(!n)throw new w(E("no_such_site",`there is no site named "${e}"`));let i=s.zones.map(({name:a},c)=>({nodes:[...s.nodes.
-values()].filter(d=>d.zone===a),roundTripMs:n.roundTripsMs[c]??0})),[r]=i.splice(s.zones.indexOf(n),1),o=i.map(({nodes:a,
-roundTripMs:c})=>({nodes:a.map(u=>({node:u,lot:t(u)})).sort((u,h)=>u.lot-h.lot).slice(0,Bi).map(({node:u})=>u),roundTripMs:c}));
-return[{...r,nodes:r.nodes.filter(a=>a.site===e)},{...r,nodes:r.nodes.filter(a=>a.site!==e)},...o.sort((a,c)=>a.roundTripMs-
-c.roundTripMs)]}var Pe=class{#e;#t;#s;#i=0;#n=0;#r;constructor(e,t){this.#e=e,this.#t=t,this.#o(e.now(),2)}get isStopped(){return!this.#s}hold(e){
-this.#n++,this.#i>e+2&&this.#o(e,2)}release(){this.#n--}stop(){this.#s?.(),this.#s=void 0}#o(e,t){this.#s?.(),this.#i=e+
-t,this.#s=this.#e.setTimer(t,this.#a)}#a=()=>{let e=this.#e.now(),t=Math.max(0,e-this.#i-3);this.#r??=e+Math.min(t,250);
-let n=e>=this.#r;n&&(this.#r=void 0),this.#o(e,this.#n>0?2:50),this.#t(e,t,n)}};var Cs=100,Vi=2e3,Wi=1<<18,Ns=E("closed","the client is closed"),Ce=class{stats={calls:0,retries:0,hedges:0,overloads:0,
-silences:0};#e;#t;#s;#i;#n;#r;#o=new Map;#a=new Set;#c=new Map;#d;#u=y("unreachable","no node is serving");#l={version:0,
-node:-1};#h=-1/0;constructor(e,t,n,i){let r=e.now();this.#e=e,this.#d=n,this.#t=i,this.#i=new Re(r),this.#r=new be(r),this.#s=
-new Le(e,{timers:this.#i,hello:()=>ts(this.#d.token,this.#d.site,!e.hearsBytes),onHeard:(o,a)=>this.#A(o,a),onClosed:(o,a)=>this.#q(
-o,a)}),this.#s.setTopology(r,t,n.site),this.#n=new Pe(e,(...o)=>this.#g(...o)),this.#s.maintain(r,0)}get identity(){return this.#d}get isSettled(){
-return this.#s.isSettled}get newestCatalog(){return this.#l}get nearestNode(){return this.#s.choose(this.stats.calls,void 0,
-void 0)?.node}start(e){let t=this.#e.now(),n=new le(t,++this.stats.calls,e);return this.#n.isStopped?n.fail(Ns):this.#o.
-size>=this.#t?n.fail(y("overloaded","this client has too many calls under way")):(this.#o.set(n.serial,n),n.kind!=="watc\
-h"&&this.#n.hold(t),this.#f(t,n)?.noteNewCall()),n}abandon(e,t){e.place!=="ended"&&this.#w(e).abandon(t)}noteLeader(e,t,n=t){
-this.#c.size>=Wi&&this.#c.clear(),this.#c.set(e.name,n<<16|t),this.#s.noteLeader(t)}setTopology(e){let t=this.#e.now();this.#k(
-t,this.#s.setTopology(t,e,this.#d.site))}setIdentity(e,t){if(this.#n.isStopped)return;let n=this.#e.now(),i=this.#s.setTopology(
-n,t,e.site);this.#d=e,this.#k(n,[...i,...this.#s.closeAll(n)]),this.#s.maintain(n,0)}redialAvoided(){let e=y("not_servin\
-g","every node has asked to be avoided");for(let t of this.#s.streams)t.standing!==k.Avoided||!t.isIdle||this.#s.close(this.#e.
-now(),t.node,e)}close(){this.#n.stop();for(let e of this.#o.values())this.abandon(e,Ns);this.#s.closeAll(this.#e.now())}#g(e,t,n){
-if(this.#r.onTick(e),n)for(let o of this.#i.takeDue(e))this.#v(e,o);let i=e<this.#h||this.#s.isZoneStarved(e);for(let o of this.#s.
-streams)this.#I(e,o,t,i);let r=this.#s.maintain(e,t);r.length>0&&this.#k(e,r)}#p(e){let t=this.#c.get(e.route.name);if(t===
-void 0)return;let n=t&65535;if(this.#s.wayTo(n)==="direct")return n;let i=this.#s.standIn(n,t>>>16);return i?.hasRoom&&!i.
-isStalled?i.node:n}#m(e){if(e.kind==="watch")return"watch";let t=this.#c.get(e.route.name);return t===void 0?"unknown":this.#s.
-wayTo(t&65535)}#f(e,t){t.destination=`${this.#m(t)}/${t.route.keyspace}`;let n=this.#p(t)??this.#s.siteLeader,i=this.#s.
-choose(t.route.hash,n,t.leaving);if(!i){t.place="parked",this.#a.add(t),this.#i.set(t,t.cutoff);return}return i.isStalled&&
-i.hasRoom&&(i=this.#M(e,t,i.node,"stallHedge")??i),i.offer(e,t),i}#x(e){let t=[...this.#a,...this.#s.streams.flatMap(i=>i.
-movable(e))];t.sort((i,r)=>i.waitingSince-r.waitingSince);let n=t.filter(i=>e<i.cutoff);for(let i of t)e<i.cutoff?this.#y(
-i):this.#E(i);for(let i of n)this.#f(e,i)}#M(e,t,n,i){if(!t.mayHedge(e)||e<this.#h)return;let r=a=>!a.isStalled&&a.hasRoom,
-o=this.#s.choose(t.route.hash,this.#p(t),n,r);if(!(!o||o.node===n||!this.#r.spend(i)))return this.stats.hedges++,o}#S(e,t,n){
-let i=this.#M(e,t,t.node,n);return i?(this.#y(t),t.waitingSince=e,i.offer(e,t),!0):!1}#_(e,t){let n=t.retryNeed;e>=t.cutoff?
-this.#E(t):!n||this.#r.spend(n)?(this.stats.retries++,t.wasRetried=n!==void 0,t.waitingSince=e,this.#f(e,t)):this.#i.set(
-t,Math.min(e+R(this.#e,Cs),t.cutoff))}#E(e){e.place==="held"?(this.stats.overloads++,this.#w(e).fail(Ge(e.node))):e.place===
-"parked"&&this.#s.bestStanding===k.Avoided?this.#w(e).fail(y("not_serving","every node has asked to be avoided")):e.hasError?
-this.#w(e).fail(this.#u):(this.#y(e),this.#i.set(e,e.deadline))}#v(e,t){if(e<this.#h&&t.renew(e)&&t.place!=="resting")return this.#i.
-set(t,t.place==="sent"?t.deadline:t.cutoff);if(t.place==="held"||t.place==="parked")return this.#E(t);if(e>=t.deadline){
-let n=y("timed_out",`no answer came from n${t.node} in time`),i=t.place==="sent"?n:this.#u;this.#w(t).fail(i)}else if(t.
-place==="resting")this.#_(e,t);else if(!this.#S(e,t,"overdueHedge")){let n=e+R(this.#e,Cs);this.#i.set(t,t.mayHedge(n)?n:
-t.deadline)}}#A(e,t){let n=this.#e.now(),{standing:i}=e;if(t){e.advise(t.advice),t.catalogVersion>this.#l.version&&(this.#l=
-{version:t.catalogVersion,node:e.node});for(let r of t.down??[])this.#s.stream(r)?.keepalive.onSaidDown();for(let r of t.
-replies)this.#T(n,e,r)}e.onHeard(n,t?t.pong?"pong":"batch":"part"),(t?.receiving||e.keepalive.isInSlowMessage(n))&&(this.#h=
-n+Vi),e.standing!==i&&this.#x(n)}#T(e,t,n){let i=this.#o.get(Lt(n.tag));if(!i)return;let r=i.onReply(e,t.node,n),o=(n.response??
-n.error)?.leader;if(o!==void 0&&this.noteLeader(i.route,o,n.successor),n.response&&n.more)return i.push(n.response);if(n.
-response)return this.#r.onSuccess(r&&i.wasRetried),this.#w(i).succeed(n.response);let a=n.error??{reason:"unspecified",fate:"\
-unknown",message:"no response"};a.reason==="no_such_keyspace"&&(a={...a,fate:"refused"}),i.onError(a),r&&this.#R(e,i,t,a)}#R(e,t,n,i){
-this.#y(t);let r=i.reason==="overloaded",o=i.fate==="refused"||i.reason==="request_id_expired"||i.reason==="request_id_f\
-rom_future"||r&&n.isInExcess;r&&(this.stats.overloads++,t.leaving=void 0),t.excuse(i.retryAfterMs??0);let a=e+(i.retryAfterMs??
-0)+R(this.#e,t.backoffMs);o||a>=t.cutoff?this.#E(t):this.#i.set(t,a)}#I(e,t,n,i){t.sendHeld(e);let{hasRoom:r,keepalive:o,
-node:a}=t;for(let d of t.findExcess(e))this.#E(d);if(t.pingIfDue(e))return;let c=o.judge(e,n,i);if(c===_.Stalled){let d=r?
-t.awaited.filter(u=>u.mayHedgeStall):[];for(let u of d)this.#S(e,u,"stallHedge")}else if(c!==void 0){if(this.#u=y("unrea\
-chable",`n${a} went silent`),c===_.Dead)return this.#s.close(e,a,this.#u);this.stats.silences++,this.#b(e,t.awaited)}}#q(e,t){
-if(e&&(t.reason==="malformed"||t.reason==="request_too_large")&&(t=y("unreachable",t.message)),this.#u=t,this.#k(this.#e.
-now(),e?[e]:[]),t.fate==="refused"&&this.#s.bestStanding>k.Slow)for(let n of this.#a)this.#w(n).fail(t)}#k(e,t){if(t.length!==
-0){for(let n of t.flatMap(i=>i.held))n.place="parked",this.#a.add(n);this.#b(e,t.flatMap(n=>n.awaited))}}#b(e,t){for(let n of t)
-this.#y(n);for(let n of t)this.#_(e,n);this.#x(e)}#y(e){e.place==="parked"?this.#a.delete(e):e.place!=="resting"&&this.#s.
-stream(e.node)?.forget(e),e.place==="sent"&&(e.leaving=e.node),e.place="resting"}#w(e){return this.#y(e),this.#i.clear(e),
-this.#o.delete(e.serial),e.kind!=="watch"&&this.#n.release(),e}};var Yi=5e3,Xi=2e5,Zi=250,Ji=500,Os=10,Ds=3,Ne=class s{dispatcher;timeoutMs;#e;#t;#s;#i;#n=new AbortController;#r=new WeakMap;#o;#a;static async open(e,t,n){
-let{addresses:i,signal:r,timeoutMs:o=Yi}=t,a=t.token.trim(),c={urls:ks(i),token:a,timeoutMs:o,signal:r,urlOf:n},d=await Y(
-e,c),u=t.site??d.node?.site??"";u&&!d.topology.zones.some(g=>g.sites.includes(u))&&(d=await Y(e,{...c,site:u}));let h=await vs(
-e,c,d,u),f=h.follow(d),p=new s(e,c,h,f,{...t,token:a,site:u}),l=e.now()+Zi;for(;!p.dispatcher.isSettled&&e.now()<l;)await W(
-e,1);return p}constructor(e,t,n,i,{token:r,site:o,maxCalls:a=Xi,now:c=Date.now}){this.dispatcher=new Ce(e,i,{token:r,site:o},
-a),this.timeoutMs=t.timeoutMs,this.#e=e,this.#t={...t,signal:this.#n.signal},this.#s=n,this.#i=c,this.#o=i,this.#u()}get topology(){
-return this.#o}newRequestId(){return Ct(this.#i())}setSite(e){let{identity:t}=this.dispatcher;if(e!==t.site){if(!this.#o.
-zones.some(n=>n.sites.includes(e))){this.#a=e;let n=`this client has not heard of a site named "${e}": if it is new, try\
- again`;throw new w(y("no_such_site",n))}this.dispatcher.setIdentity({...t,site:e},this.#o)}}call(e,t,n,{signal:i,timeoutMs:r=this.
-timeoutMs,onTrace:o,onPush:a,isPatient:c=e==="watch"}={},d){return new Promise((u,h)=>{if(!(r>0&&r<1/0))throw new RangeError(
-"timeoutMs is not a time");if(i?.aborted)throw new w(C(i));let f={kind:e,route:t,request:n,requestId:d,timeoutMs:r,isPatient:c,
-onTrace:o,onPush:a,resolve:u,reject:h};i?this.#c(f,i):this.dispatcher.start(f)})}pause(e,t){return W(this.#e,R(this.#e,e),
-t)}close(){this.#n.abort(),this.dispatcher.close()}#c(e,t){let n=this.#r.get(t)??this.#d(t),i=()=>this.dispatcher.abandon(
-r,C(t));n.add(i);let r=this.dispatcher.start({...e,resolve(o){n.delete(i),e.resolve(o)},reject(o){n.delete(i),e.reject(o)}})}#d(e){
+delete(e.destination)}leading(e){return[...this.#t.values()].flatMap(t=>t.leading(e))}#s(e){return this.#e.get(e)??0}};var Ni=65536,Di=262144,Ui=20,Bi=1e3,$i=3e3,Ls={callLimit:0,destinationLimit:0,maxWaitMs:0,minTimeMs:0,avoid:!1,slow:!1,cutOff:!1},
+M={Good:0,Slow:1,CutOff:2,Avoided:3,Unreachable:4},Ce=class{node;keepalive;#e;#t;#s=new O;#i=new Ie;#n=new X(e=>e.route.
+name);#r=new Set;#a=0;#o=Ls;#d=0;#c=0;#u=-1/0;#l=-1/0;#f;constructor(e,t,n,i){this.node=e,this.keepalive=n,this.#e=t,this.#t=
+i}get standing(){return this.#o===Ls||this.keepalive.suspicion>=_.Silent?M.Unreachable:this.#o.avoid?M.Avoided:this.isCutOff?
+M.CutOff:this.#o.slow?M.Slow:M.Good}get isCutOff(){return this.#o.cutOff||this.#f!==void 0}get isClear(){return!this.isStalled&&
+this.hasRoom}get isStalled(){return this.keepalive.suspicion!==_.None}get isInExcess(){return this.#o.maxWaitMs>0}get hasRoom(){
+return this.#i.holdsNone&&this.#p}get isIdle(){return this.#r.size===0&&!this.#m}get awaited(){return[...this.#r]}get held(){
+return this.#S(()=>!0)}movable(e){return this.held.filter(t=>this.#o.avoid||this.#h(e,t))}onServed(e){this.#l=e}isDoubtful(e){
+return!(this.isInExcess||this.#o.minTimeMs>0||!this.isClear)&&!this.isCutOff&&e-this.#l>=Bi}doubt(e){this.#f=e+$i}endOldDoubt(e){
+e>=(this.#f??1/0)&&(this.#f=void 0)}advise(e){this.#o=e}onHeard(e,t){this.keepalive.onHeard(e,t,this.#x),this.sendHeld(e)}pingIfDue(e){
+let t=this.keepalive.takePing(e);return t&&is(this.#k(0)),t}noteNewCall(){this.#c++}offer(e,t){let n=this.#h(e,t);if(this.#i.
+isClear(t.destination,this.#g)&&n)return this.#E(e,t);t.place="held",t.node=this.node,n?this.#i.hold(t):this.#n.push(t),
+this.#t.set(t,t.cutoff),this.keepalive.onSent(e,0,"calls")}sendHeld(e){for(;this.#m;){let n=this.#o.minTimeMs===0&&this.#n.
+size>0&&this.#p?this.#n.shift():this.#i.release(this.#g);if(!n)return;this.#h(e,n)?this.#E(e,n):this.#n.push(n)}}findExcess(e){
+return!this.isInExcess||e<this.#u?[]:(this.#u=e+Ui,this.#S(t=>e-t.waitingSince>this.#o.maxWaitMs))}forget(e){e.place==="\
+held"&&[this.#i,this.#n].forEach(t=>t.delete(e)),this.#r.delete(e)&&(this.#i.countAwaited(e.destination,-1),e.kind==="wa\
+tch"&&this.#a--)}close(){this.#s.clear()}get#p(){return this.#g===1/0}get#g(){return this.standing>M.CutOff||this.#e.bufferedAmount>=
+Di?0:this.#d<this.#o.callLimit?1/0:Math.min(this.#o.destinationLimit,(this.#r.size-this.#a)/2)}get#m(){return!this.#i.holdsNone||
+this.#n.size>0}get#x(){return this.#r.size>this.#a||this.#m?"calls":this.#o.avoid||this.#o.slow?"recovery":this.#a>0?"wa\
+tches":"nothing"}#h(e,t){return this.#o.minTimeMs===0||t.hasTimeLeft(e,this.#o.minTimeMs)}#S(e){return this.#n.leading(e).
+concat(this.#i.leading(e))}#E(e,t){let n=t.beginAttempt(e,this.node,this.keepalive.roundTripMs);ns(this.#k(n.request.length),
+n),this.#d++,this.#r.add(t),this.#i.countAwaited(t.destination,1),t.kind==="watch"&&this.#a++,this.keepalive.onSent(e,n.
+request.length,this.#x),this.#t.set(t,t.overdueAt(e+this.keepalive.uploadMs))}#k(e){return this.#s.length+e>Ni&&this.#M(),
+this.#s.length===0&&queueMicrotask(()=>this.#M()),this.#s}#M(){this.#s.length>0&&this.#e.send(rs(this.#s,this.#c).take())}};var b=2,Hi=3,Fi=3e3,Ps=20,Gi=500,zi=100,qs=3,Ki=500,ji=2e3,Vi=2,Wi=1e3,Yi=16e3,Xi=6e4,ut={dials:0,at:-1/0,gapMs:0},Le=s=>s.
+stream?.standing??M.Unreachable,se=s=>Le(s)<=M.Slow,ne=s=>s.socket!==void 0&&!s.stream,Pe=class{#e;#t;#s=new Map;#i=[];#n=b;#r=[];#a=0;#o;#d={
+at:-1/0,gapMs:0};#c;#u=new Map;constructor(e,t){this.#e=e,this.#t=t}setTopology(e,t,n){let i=this.#s,r=c=>i.get(c.id)?.node.
+url===c.url,o=Zi(t,n,c=>r(c)?-1:this.#e.random());this.#s=new Map,this.#u=t.nodes,this.#i=o.map(({nodes:c,roundTripMs:u},d)=>({
+links:c.map(f=>{let m=r(f)?i.get(f.id):{node:f,tier:d,since:e,failures:0};return m.tier=d,this.#s.set(f.id,m),m}),roundTripMs:u})),
+this.#o=t.oneSocket?this.#o??ut:void 0,this.#p(Math.min(this.#n,o.length)),this.#a=e;let a=new Set(this.#r);return[...i.
+values()].flatMap(c=>a.has(c)?[]:this.#h(e,c))}closeAll(e){return this.#o&&=ut,this.#p(b),this.#a=e,this.#c=void 0,[...this.#s.
+values()].flatMap(t=>this.#h(e,t))}close(e,t,n){let i=this.#s.get(t),{failures:r}=i,[o]=this.#h(e,i),a=Math.min(Ps*2**r,
+Gi);i.since=e+(n.retryAfterMs??0)+R(this.#e,a),i.failures=r+1,this.#t.onClosed(o,n)}stream(e){return this.#s.get(e)?.stream}get streams(){
+return this.#r.map(e=>e.stream).filter(e=>e!==void 0)}get bestStanding(){return Math.min(M.Unreachable,...this.#r.map(Le))}get isSettled(){
+let e=this.#r;return e.some(se)&&!e.some(ne)}get siteLeader(){return this.#c}wayTo(e){let t=this.#s.get(e);if(t&&t.tier<
+b&&se(t))return"direct";let n=this.#u.get(e);return n?`zone ${n.zone}`:"unknown"}standIn(e,t){let n=r=>(this.#s.get(r)?.
+tier??1/0)<b,i=n(e)||n(t)?t:this.#c;return i===void 0?void 0:this.stream(i)}noteLeader(e){this.#s.get(e)?.tier===0&&(this.#c=
+e)}isZoneStarved(e){let t=this.#r.filter(n=>n.tier<b);return 2*t.filter(n=>n.stream?.keepalive.isStarved(e)).length>t.length}doubt(e,t){
+let{at:n,gapMs:i}=this.#d,r=this.#s.get(t.node).tier<b;if(!this.#o||!r||e-n<i||!t.isDoubtful(e))return;let o=Math.min(2*
+i,Yi);this.#d={at:e,gapMs:e-n<Xi?o:Wi},t.doubt(e)}choose(e,t,n,i){let r=n===void 0?void 0:this.#s.get(n)?.node.site,o,a=1/0,
+c=d=>{if(Le(d)>M.CutOff||i?.(d.stream)===!1)return!1;let h=(d.stream.isCutOff?16:0)+(d.node.id===n?8:0)+(d.tier>=b?4:0)+
+(Le(d)===M.Slow?2:0)+(d.node.site===r?1:0);return h<a&&(o=d.stream,a=h),h===0},u=t===void 0?void 0:this.#s.get(t);if(u&&
+u.tier<b&&c(u))return o;for(let{links:d}of this.#i.slice(0,this.#n))if(d.some((h,f)=>c(d[(e+f)%d.length])))break;return o}maintain(e,t){
+for(let n of this.#r.filter(ne))n.since=Math.min(e,n.since+t),!(e-n.since<Fi)&&this.close(e,n.node.id,y("unreachable",`${n.
+node.url} did not answer`));if(this.#o)return this.#l(e);this.#g(e);for(let n of this.#r)!n.socket&&e>=n.since&&this.#m(
+e,n);return[]}#l(e){let t=this.#r.find(se),n=t?t.tier<b?0:b:1/0,i=[];for(let r of this.#r){if(r.tier<n||r===t)continue;(ne(
+r)||se(r)||r.stream?.isIdle)&&i.push(...this.#h(e,r)),r.failures=0}return n===0?this.#o=ut:this.#f(e,this.#i.slice(0,n)),
+i}#f(e,t){let{dials:n,at:i,gapMs:r}=this.#o,o=t.some(h=>h.links.some(ne))?Ki:0;if(e-i<Math.max(r,o))return;let a=this.#r.
+filter(h=>h.stream?.isCutOff).map(h=>h.node.site),c=({tier:h,node:f})=>h<b&&!a.includes(f.site)?h:h+b,[u]=t.flatMap(({links:h})=>h.
+filter(ne).length<Vi?h:[]).filter(h=>!h.socket&&e>=h.since).map(h=>({link:h,lot:c(h)+this.#e.random()})).sort((h,f)=>h.link.
+failures-f.link.failures||h.lot-f.lot);if(!u)return;let d=Math.min(Ps*2**n,ji);this.#o={dials:n+1,at:e,gapMs:R(this.#e,d)},
+this.#m(e,u.link)}#p(e){this.#n=this.#o?this.#i.length:e,this.#r=this.#i.slice(0,this.#n).flatMap(t=>t.links)}#g(e){let t=this.#i[this.#n-
+1],n=this.#i.findIndex(i=>i.links.some(se));if(n<0){let i=zi+qs*t.roundTripMs,r=this.#r.every(o=>o.failures>0);this.#n<this.#i.
+length&&(r||e-this.#a>=i)&&(this.#p(this.#n+1),this.#a=e)}else if(this.#n>Math.max(b,n+1)&&t.links.every(i=>i.stream?.isIdle??
+!0)){for(let i of t.links)this.#h(e,i);this.#p(this.#n-1)}}#m(e,t){let{id:n,url:i}=t.node,r=f=>this.close(this.#e.now(),
+n,f),o=f=>r(y("unreachable",`${i}: ${f}`)),a=f=>(...m)=>{t.socket===h&&f(...m)},c=new Ae,u=()=>t.stream&&this.#t.onHeard(
+t.stream),d=f=>{let m;try{m=c.read(f)}catch(l){return o(l)}if(!m)return u();if(m.error)return r(m.error);this.#t.onHeard(
+t.stream??=this.#x(t,h),m)},h;try{h=this.#e.open(`${i.replace(/^http/,"ws")}/v1/stream`,"edgeward.v1",{onOpen:a(()=>h.send(
+this.#t.hello())),onBytes:a(u),onMessage:a(d),onClose:a(o)})}catch(f){return o(f)}t.socket=h,t.since=e}#x(e,t){let n=this.#e.
+now(),i=(n-e.since)/(2*qs),r=new ve(n,Math.max(this.#i[e.tier].roundTripMs,i));return e.failures=0,new Ce(e.node.id,t,r,
+this.#t.timers)}#h(e,t){let{socket:n,stream:i}=t;return Object.assign(t,{socket:void 0,stream:void 0,since:e,failures:0}),
+i?.close(),n?.close(),i?[i]:[]}};function Zi(s,e,t){let n=s.zones.find(a=>a.sites.includes(e));if(!n)throw new w(k("no_s\
+uch_site",`there is no site named "${e}"`));let i=s.zones.map(({name:a},c)=>({nodes:[...s.nodes.values()].filter(u=>u.zone===
+a),roundTripMs:n.roundTripsMs[c]??0})),[r]=i.splice(s.zones.indexOf(n),1),o=i.map(({nodes:a,roundTripMs:c})=>({nodes:a.map(
+d=>({node:d,lot:t(d)})).sort((d,h)=>d.lot-h.lot).slice(0,Hi).map(({node:d})=>d),roundTripMs:c}));return[{...r,nodes:r.nodes.
+filter(a=>a.site===e)},{...r,nodes:r.nodes.filter(a=>a.site!==e)},...o.sort((a,c)=>a.roundTripMs-c.roundTripMs)]}var qe=class{#e;#t;#s;#i=0;#n=0;#r;constructor(e,t){this.#e=e,this.#t=t,this.#a(e.now(),2)}get isStopped(){return!this.#s}hold(e){
+this.#n++,this.#i>e+2&&this.#a(e,2)}release(){this.#n--}stop(){this.#s?.(),this.#s=void 0}#a(e,t){this.#s?.(),this.#i=e+
+t,this.#s=this.#e.setTimer(t,this.#o)}#o=()=>{let e=this.#e.now(),t=Math.max(0,e-this.#i-3);this.#r??=e+Math.min(t,250);
+let n=e>=this.#r;n&&(this.#r=void 0),this.#a(e,this.#n>0?2:50),this.#t(e,t,n)}};var Os=100,Ji=2e3,Qi=1<<18,Ns=k("closed","the client is closed"),Oe=class{stats={calls:0,retries:0,hedges:0,overloads:0,
+silences:0};#e;#t;#s;#i;#n;#r;#a=new Map;#o=new Set;#d=new Map;#c;#u=y("unreachable","no node is serving");#l={version:0,
+node:-1};#f=-1/0;constructor(e,t,n,i){let r=e.now();this.#e=e,this.#c=n,this.#t=i,this.#i=new Re(r),this.#r=new _e(r),this.#s=
+new Pe(e,{timers:this.#i,hello:()=>ss(this.#c.token,this.#c.site,!e.hearsBytes),onHeard:(o,a)=>this.#R(o,a),onClosed:(o,a)=>this.#P(
+o,a)}),this.#s.setTopology(r,t,n.site),this.#n=new qe(e,(...o)=>this.#p(...o)),this.#s.maintain(r,0)}get identity(){return this.#c}get isSettled(){
+return this.#s.isSettled}get newestCatalog(){return this.#l}get nearestNode(){if(!(this.#s.bestStanding>M.Slow))return this.#s.
+choose(this.stats.calls,void 0,void 0)?.node}start(e){let t=this.#e.now(),n=new le(t,++this.stats.calls,e);return this.#n.
+isStopped?n.fail(Ns):this.#a.size>=this.#t?n.fail(y("overloaded","this client has too many calls under way")):(this.#a.set(
+n.serial,n),n.kind!=="watch"&&this.#n.hold(t),this.#h(t,n)?.noteNewCall()),n}abandon(e,t){e.place!=="ended"&&this.#y(e).
+abandon(t)}noteLeader(e,t,n=t){this.#d.size>=Qi&&this.#d.clear(),this.#d.set(e.name,n<<16|t),this.#s.noteLeader(t)}setTopology(e){
+let t=this.#e.now();this.#_(t,this.#s.setTopology(t,e,this.#c.site))}setIdentity(e,t){if(this.#n.isStopped)return;let n=this.#e.
+now(),i=this.#s.setTopology(n,t,e.site);this.#c=e,this.#_(n,[...i,...this.#s.closeAll(n)]),this.#s.maintain(n,0)}redialAvoided(e){
+let t=y("not_serving","every node has asked to be avoided");for(let n of this.#s.streams)!(n.standing===M.Avoided&&n.isIdle)&&
+!(e&&n.isCutOff)||this.#s.close(this.#e.now(),n.node,t)}close(){this.#n.stop();for(let e of this.#a.values())this.abandon(
+e,Ns);this.#s.closeAll(this.#e.now())}#p(e,t,n){if(this.#r.onTick(e),n)for(let o of this.#i.takeDue(e))this.#T(e,o);let i=e<
+this.#f||this.#s.isZoneStarved(e);for(let o of this.#s.streams)this.#L(e,o,t,i);let r=this.#s.maintain(e,t);r.length>0&&
+this.#_(e,r)}#g(e){let t=this.#d.get(e.route.name);if(t===void 0)return;let n=t&65535;if(this.#s.wayTo(n)==="direct")return n;
+let i=this.#s.standIn(n,t>>>16);return i?.hasRoom&&!i.isStalled?i.node:n}#m(e){let t=e.wasUnavailable?this.#d.get(e.route.
+name):void 0,n=t===void 0?void 0:this.#s.stream(t&65535);return n?.standing===M.CutOff&&n.node!==e.leaving?n:void 0}#x(e){
+if(e.kind==="watch")return"watch";let t=this.#d.get(e.route.name);return t===void 0?"unknown":this.#s.wayTo(t&65535)}#h(e,t){
+t.destination=`${this.#x(t)}/${t.route.keyspace}`;let n=this.#g(t)??this.#s.siteLeader,i=this.#m(t)??this.#s.choose(t.route.
+hash,n,t.leaving);if(!i){t.place="parked",this.#o.add(t),this.#i.set(t,t.cutoff);return}return i.isStalled&&i.hasRoom&&(i=
+this.#E(e,t,i.node,"stallHedge")??i),i.offer(e,t),i}#S(e){let t=this.#s.bestStanding<=M.Slow,n=this.#s.streams.filter(o=>t&&
+o.isCutOff);for(let o of n.flatMap(a=>a.awaited).filter(a=>e<a.cutoff))this.#w(o),this.#M(e,o);let i=[...this.#o,...this.#s.
+streams.flatMap(o=>o.movable(e))];i.sort((o,a)=>o.waitingSince-a.waitingSince);let r=i.filter(o=>e<o.cutoff);for(let o of i)
+e<o.cutoff?this.#w(o):this.#b(o);for(let o of r)this.#h(e,o)}#E(e,t,n,i){if(!t.mayHedge(e)||e<this.#f)return;let r=a=>a.
+isClear,o=this.#s.choose(t.route.hash,this.#g(t),n,r);if(!(!o||o.node===n||!this.#r.spend(i)))return this.stats.hedges++,
+o}#k(e,t,n){let i=this.#E(e,t,t.node,n);return i?(this.#w(t),t.waitingSince=e,i.offer(e,t),!0):!1}#M(e,t){let n=t.retryNeed;
+e>=t.cutoff?this.#b(t):!n||this.#r.spend(n)||t.isForsaken(e)?(this.stats.retries++,t.wasRetried=n!==void 0,t.waitingSince=
+e,this.#h(e,t)):this.#i.set(t,Math.min(e+R(this.#e,Os),t.cutoff))}#b(e){e.place==="held"?(this.stats.overloads++,this.#y(
+e).fail(Ke(e.node))):e.place==="parked"&&this.#s.bestStanding===M.Avoided?this.#y(e).fail(y("not_serving","every node ha\
+s asked to be avoided")):e.hasError?this.#y(e).fail(this.#u):(this.#w(e),this.#i.set(e,e.deadline))}#T(e,t){if(e<this.#f&&
+t.renew(e)&&t.place!=="resting")return this.#i.set(t,t.place==="sent"?t.deadline:t.cutoff);if(t.place==="held"||t.place===
+"parked")return this.#b(t);if(e>=t.deadline){let n=y("timed_out",`no answer came from n${t.node} in time`),i=t.place==="\
+sent"?n:this.#u;this.#y(t).fail(i)}else if(t.place==="resting")this.#M(e,t);else if(!this.#k(e,t,"overdueHedge")){this.#v(
+e,this.#s.stream(t.node));let n=e+R(this.#e,Os);this.#i.set(t,t.mayHedge(n)?n:t.deadline)}}#R(e,t){let n=this.#e.now(),{
+standing:i}=e;if(t){e.advise(t.advice),t.catalogVersion>this.#l.version&&(this.#l={version:t.catalogVersion,node:e.node});
+for(let r of t.down??[])this.#s.stream(r)?.keepalive.onSaidDown();for(let r of t.replies)this.#I(n,e,r)}e.onHeard(n,t?t.
+pong?"pong":"batch":"part"),(t?.receiving||e.keepalive.isInSlowMessage(n))&&(this.#f=n+Ji),e.standing!==i&&this.#S(n)}#I(e,t,n){
+let i=this.#a.get(Pt(n.tag));if(!i)return;let r=i.onReply(e,t.node,n),o=(n.response??n.error)?.leader;if(o!==void 0&&this.
+noteLeader(i.route,o,n.successor),n.response&&t.onServed(e),n.response&&n.more)return i.push(n.response);if(n.response)return this.#r.
+onSuccess(r&&i.wasRetried),this.#y(i).succeed(n.response);let a=n.error??{reason:"unspecified",fate:"unknown",message:"n\
+o response"};a.reason==="no_such_keyspace"&&(a={...a,fate:"refused"}),i.onError(a),r&&this.#C(e,i,t,a)}#C(e,t,n,i){this.#w(
+t);let r=i.reason==="overloaded",o=i.fate==="refused"||i.reason==="request_id_expired"||i.reason==="request_id_from_futu\
+re"||r&&n.isInExcess;r&&(this.stats.overloads++,t.leaving=void 0),(i.reason==="unavailable"||i.reason==="timed_out")&&this.#v(
+e,n),t.excuse(i.retryAfterMs??0);let a=e+(i.retryAfterMs??0)+R(this.#e,t.backoffMs);o||a>=t.cutoff?this.#b(t):this.#i.set(
+t,a)}#v(e,t){e>=this.#f&&this.#s.doubt(e,t)}#L(e,t,n,i){t.endOldDoubt(e),t.sendHeld(e);let{hasRoom:r,keepalive:o,node:a}=t;
+for(let u of t.findExcess(e))this.#b(u);if(t.pingIfDue(e))return;let c=o.judge(e,n,i);if(c===_.Stalled){let u=r?t.awaited.
+filter(d=>d.mayHedgeStall):[];for(let d of u)this.#k(e,d,"stallHedge")}else if(c!==void 0){if(this.#u=y("unreachable",`n${a}\
+ went silent`),c===_.Dead)return this.#s.close(e,a,this.#u);this.stats.silences++,this.#A(e,t.awaited)}}#P(e,t){if(e&&(t.
+reason==="malformed"||t.reason==="request_too_large")&&(t=y("unreachable",t.message)),this.#u=t,this.#_(this.#e.now(),e?
+[e]:[]),t.fate==="refused"&&this.#s.bestStanding>M.Slow)for(let n of this.#o)this.#y(n).fail(t)}#_(e,t){if(t.length!==0){
+for(let n of t.flatMap(i=>i.held))n.place="parked",this.#o.add(n);this.#A(e,t.flatMap(n=>n.awaited))}}#A(e,t){for(let n of t)
+this.#w(n);for(let n of t)this.#M(e,n);this.#S(e)}#w(e){e.place==="parked"?this.#o.delete(e):e.place!=="resting"&&this.#s.
+stream(e.node)?.forget(e),e.place==="sent"&&(e.leaving=e.node),e.place="resting"}#y(e){return this.#w(e),this.#i.clear(e),
+this.#a.delete(e.serial),e.kind!=="watch"&&this.#n.release(),e}};var er=5e3,tr=2e5,sr=250,nr=500,Ds=10,Us=3,Ne=class s{dispatcher;timeoutMs;#e;#t;#s;#i;#n=new AbortController;#r=new WeakMap;#a;#o;static async open(e,t,n){
+let{addresses:i,signal:r,timeoutMs:o=er}=t,a=t.token.trim(),c={urls:bs(i),token:a,timeoutMs:o,signal:r,urlOf:n},u=await Y(
+e,c),d=t.site??u.node?.site??"";d&&!u.topology.zones.some(p=>p.sites.includes(d))&&(u=await Y(e,{...c,site:d}));let h=await As(
+e,c,u,d),f=h.follow(u),m=new s(e,c,h,f,{...t,token:a,site:d}),l=e.now()+sr;for(;!m.dispatcher.isSettled&&e.now()<l;)await W(
+e,1);return m}constructor(e,t,n,i,{token:r,site:o,maxCalls:a=tr,now:c=Date.now}){this.dispatcher=new Oe(e,i,{token:r,site:o},
+a),this.timeoutMs=t.timeoutMs,this.#e=e,this.#t={...t,signal:this.#n.signal},this.#s=n,this.#i=c,this.#a=i,this.#u()}get topology(){
+return this.#a}newRequestId(){return Ot(this.#i())}setSite(e){let{identity:t}=this.dispatcher;if(e!==t.site){if(!this.#a.
+zones.some(n=>n.sites.includes(e))){this.#o=e;let n=`this client has not heard of a site named "${e}": if it is new, try\
+ again`;throw new w(y("no_such_site",n))}this.dispatcher.setIdentity({...t,site:e},this.#a)}}call(e,t,n,{signal:i,timeoutMs:r=this.
+timeoutMs,onTrace:o,onPush:a,isPatient:c=e==="watch"}={},u){return new Promise((d,h)=>{if(!(r>0&&r<1/0))throw new RangeError(
+"timeoutMs is not a time");if(i?.aborted)throw new w(q(i));let f={kind:e,route:t,request:n,requestId:u,timeoutMs:r,isPatient:c,
+onTrace:o,onPush:a,resolve:d,reject:h};i?this.#d(f,i):this.dispatcher.start(f)})}pause(e,t){return W(this.#e,R(this.#e,e),
+t)}close(){this.#n.abort(),this.dispatcher.close()}#d(e,t){let n=this.#r.get(t)??this.#c(t),i=()=>this.dispatcher.abandon(
+r,q(t));n.add(i);let r=this.dispatcher.start({...e,resolve(o){n.delete(i),e.resolve(o)},reject(o){n.delete(i),e.reject(o)}})}#c(e){
 let t=new Set;return e.addEventListener("abort",()=>t.forEach(n=>n()),{once:!0}),this.#r.set(e,t),t}async#u(){let{signal:e}=this.#n,
-t=new Set;for(let n=0;!e.aborted;){await W(this.#e,Ji,e);let{newestCatalog:i,nearestNode:r,identity:o}=this.dispatcher;n=
-r===void 0?n+1:0,n%Ds===Ds-1&&this.dispatcher.redialAvoided();let c=n%Os===Os-1,d=this.#a;if(this.#a=void 0,i.version<=this.#o.
-catalogVersion&&!c&&!d)continue;let u=[i.node,r??-1].map(l=>this.#o.nodes.get(l)),h=new Set([...this.#o.nodes.values()].
-map(l=>l.url));h.forEach(l=>t.add(l)),this.#s.seeds.forEach(l=>t.delete(l));let f=this.#t.urls.filter(l=>h.has(l)||!t.has(
-l)),p=[...u.flatMap(l=>l?.url??[]),...f.length?f:h];try{let l={...this.#t,urls:p,token:o.token,site:d},g=await Y(this.#e,
-l),m=g.topology.catalogVersion-this.#o.catalogVersion,M=g.url!==this.#s.url&&this.#s.seeds.includes(g.url);if(e.aborted||
-m<=0&&!M)continue;let T=m>0?g:{...g,topology:this.#o},re=this.#s.follow(T);this.dispatcher.setTopology(re),this.#o=re}catch(l){
-if(!(l instanceof w))throw l}}}};var Qi={...Ss,hearsBytes:!1,async get(s,e,t){return(await fetch(s,{headers:e,signal:t,cache:"no-store"})).text()},open(s,e,{
+t=new Set;for(let n=0;!e.aborted;){await W(this.#e,nr,e);let{newestCatalog:i,nearestNode:r,identity:o}=this.dispatcher;n=
+r===void 0?n+1:0,n%Us===Us-1&&this.dispatcher.redialAvoided(this.#s.url!==void 0);let c=n%Ds===Ds-1,u=this.#o;if(this.#o=
+void 0,i.version<=this.#a.catalogVersion&&!c&&!u)continue;let d=[i.node,r??-1].map(l=>this.#a.nodes.get(l)),h=new Set([...this.#a.
+nodes.values()].map(l=>l.url));h.forEach(l=>t.add(l)),this.#s.seeds.forEach(l=>t.delete(l));let f=this.#t.urls.filter(l=>h.
+has(l)||!t.has(l)),m=[...d.flatMap(l=>l?.url??[]),...f.length?f:h];try{let l={...this.#t,urls:m,token:o.token,site:u},p=await Y(
+this.#e,l),g=p.topology.catalogVersion-this.#a.catalogVersion,S=p.url!==this.#s.url&&this.#s.seeds.includes(p.url);if(e.
+aborted||g<=0&&!S)continue;let T=g>0?p:{...p,topology:this.#a},re=this.#s.follow(T);this.dispatcher.setTopology(re),this.#a=
+re}catch(l){if(!(l instanceof w))throw l}}}};var ir={...Es,hearsBytes:!1,async get(s,e,t){return(await fetch(s,{headers:e,signal:t,cache:"no-store"})).text()},open(s,e,{
 onOpen:t,onMessage:n,onClose:i}){let r=new WebSocket(s,e),o=". Is the node up, and this page's origin in its --allow-ori\
 gin?";return r.binaryType="arraybuffer",r.onopen=()=>{o="",t()},r.onmessage=({data:a})=>n(new Uint8Array(a)),r.onclose=({
-code:a})=>i(`the socket closed with code ${a}${o}`),r}};async function $s(s){let e=(t,n)=>n??`https://${t}`;return new _e(
-await Ne.open(Qi,s,e))}var b=s=>document.getElementById(s),er=s=>new Promise(e=>setTimeout(e,s)),Bs=(s,e)=>Math.hypot(s.x-e.x,(s.y-e.y)/2),ft=s=>JSON.
-parse(s.text),lt=s=>{b("trouble").textContent=s.message};addEventListener("unhandledrejection",({reason:s})=>lt(s));addEventListener(
-"error",({error:s})=>lt(s));async function Us(s){let e={authorization:`Bearer ${location.hash.split("=")[1]}`},t=await(await fetch(
-s,{method:"POST",headers:e})).json();if(t.error)throw new Error(t.error.message);return t}var{name:ie,token:tr,addresses:sr}=await Us(
-"/game/join"),Be=await $s({addresses:sr,token:tr,site:"paris"}),Hs=Be.partition("local","game/world"),Fs=s=>Be.partition(
-"local",`game/player/${s}`),pt=Fs(ie),zs=[...document.querySelectorAll("section")],A={x:5,y:20+Math.random()*60},Oe={...A},
-ht=new Map,$e=[],De,Gs=(s,e)=>pt.put(`input/${s}`,e);function nr(){let s=Math.min(1,.9/Bs(A,Oe));A.x+=(Oe.x-A.x)*s,A.y+=
-(Oe.y-A.y)*s,gt(ie,"player me",A).textContent=ie,Be.setSite(zs[Math.min(2,Math.floor(A.x/100*3))].dataset.site)}async function ir(){
-let s=performance.now();({leader:De}=await pt.put("input/position",JSON.stringify(A),{ttlMs:1e4}));let e=Be.topology.nodes.
-get(De??-1);b("latency").textContent=`${(performance.now()-s).toFixed(0)} ms`,b("leader").textContent=`n${De} in ${e?.site}`,
-b("trouble").textContent="";for(let t of zs)t.classList.toggle("leads",e?.zone.endsWith(t.dataset.site)===!0);for(let t of ht.
-values())Bs(A,ft(t))<2&&await Gs(t.key,ie)}async function rr(){for await(let{items:s}of Hs.mirror({prefix:"lantern/"})){
-for(let e of ht.keys())s.has(e)||Ks(e);for(let[e,t]of s)gt(e,"lantern",ft(t));ht=s}}async function or(){for await(let{items:s}of pt.
-mirror({prefix:"lantern/"}))$e=[...s.keys()],b("lanterns").textContent=String($e.length)}async function ar(){let s=new Set(
-[ie]);for await(let{items:e}of Hs.mirror({prefix:"player/"}))for(let t of e.keys()){let n=t.slice(7);s.has(n)||(s.add(n),
-cr(n).finally(()=>s.delete(n)))}}async function cr(s){for await(let{items:e}of Fs(s).mirror({prefix:"input/position"})){
-let t=e.get("input/position");if(!t)return Ks(s);let n=gt(s,"player",ft(t));n.textContent=s,n.onclick=i=>{i.stopPropagation(),
-$e[0]&&Gs($e[0],s)}}}function gt(s,e,{x:t,y:n}){let i=b(s)??b("map").appendChild(document.createElement("div"));return Object.
-assign(i.style,{left:`${t}%`,top:`${n}%`}),Object.assign(i,{id:s,className:e})}function Ks(s){document.getElementById(s)?.
-remove()}b("map").onclick=({clientX:s,clientY:e})=>{let{left:t,top:n,width:i,height:r}=b("map").getBoundingClientRect();
-Oe={x:(s-t)/i*100,y:(e-n)/r*100}};b("kill").onclick=()=>Us(`/demo/kill/node/${De}`);b("again").setAttribute("href",location.
-href);setInterval(nr,30);for(let s of[rr,or,ar])s();for(;;)await Promise.all([ir().catch(lt),er(100)]);
+code:a})=>i(`the socket closed with code ${a}${o}`),r}};async function Bs(s){let e=(t,n)=>n??`https://${t}`;return new be(
+await Ne.open(ir,s,e))}var v=s=>document.getElementById(s),rr=s=>new Promise(e=>setTimeout(e,s)),$s=(s,e)=>Math.hypot(s.x-e.x,(s.y-e.y)/2),ft=s=>JSON.
+parse(s.text),lt=s=>{v("trouble").textContent=s.message};addEventListener("unhandledrejection",({reason:s})=>lt(s));addEventListener(
+"error",({error:s})=>lt(s));async function Hs(s){let e={authorization:`Bearer ${location.hash.split("=")[1]}`},t=await(await fetch(
+s,{method:"POST",headers:e})).json();if(t.error)throw new Error(t.error.message);return t}var{name:ie,token:or,addresses:ar}=await Hs(
+"/game/join"),$e=await Bs({addresses:ar,token:or,site:"paris"}),Fs=$e.partition("local","game/world"),Gs=s=>$e.partition(
+"local",`game/player/${s}`),pt=Gs(ie),zs=[...document.querySelectorAll("section")],A={x:5,y:20+Math.random()*60},De={...A},
+ht=new Map,Be=[],Ue,Ks=(s,e)=>pt.put(`input/${s}`,e);function cr(){let s=Math.min(1,.9/$s(A,De));A.x+=(De.x-A.x)*s,A.y+=
+(De.y-A.y)*s,gt(ie,"player me",A).textContent=ie,$e.setSite(zs[Math.min(2,Math.floor(A.x/100*3))].dataset.site)}async function dr(){
+let s=performance.now();({leader:Ue}=await pt.put("input/position",JSON.stringify(A),{ttlMs:1e4}));let e=$e.topology.nodes.
+get(Ue??-1);v("latency").textContent=`${(performance.now()-s).toFixed(0)} ms`,v("leader").textContent=`n${Ue} in ${e?.site}`,
+v("trouble").textContent="";for(let t of zs)t.classList.toggle("leads",e?.zone.endsWith(t.dataset.site)===!0);for(let t of ht.
+values())$s(A,ft(t))<2&&await Ks(t.key,ie)}async function ur(){for await(let{items:s}of Fs.mirror({prefix:"lantern/"})){
+for(let e of ht.keys())s.has(e)||js(e);for(let[e,t]of s)gt(e,"lantern",ft(t));ht=s}}async function hr(){for await(let{items:s}of pt.
+mirror({prefix:"lantern/"}))Be=[...s.keys()],v("lanterns").textContent=String(Be.length)}async function fr(){let s=new Set(
+[ie]);for await(let{items:e}of Fs.mirror({prefix:"player/"}))for(let t of e.keys()){let n=t.slice(7);s.has(n)||(s.add(n),
+lr(n).finally(()=>s.delete(n)))}}async function lr(s){for await(let{items:e}of Gs(s).mirror({prefix:"input/position"})){
+let t=e.get("input/position");if(!t)return js(s);let n=gt(s,"player",ft(t));n.textContent=s,n.onclick=i=>{i.stopPropagation(),
+Be[0]&&Ks(Be[0],s)}}}function gt(s,e,{x:t,y:n}){let i=v(s)??v("map").appendChild(document.createElement("div"));return Object.
+assign(i.style,{left:`${t}%`,top:`${n}%`}),Object.assign(i,{id:s,className:e})}function js(s){document.getElementById(s)?.
+remove()}v("map").onclick=({clientX:s,clientY:e})=>{let{left:t,top:n,width:i,height:r}=v("map").getBoundingClientRect();
+De={x:(s-t)/i*100,y:(e-n)/r*100}};v("kill").onclick=()=>Hs(`/demo/kill/node/${Ue}`);v("again").setAttribute("href",location.
+href);setInterval(cr,30);for(let s of[ur,hr,fr])s();for(;;)await Promise.all([dr().catch(lt),rr(100)]);

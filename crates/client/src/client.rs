@@ -181,6 +181,20 @@ impl Client {
         self.choose(None, avoided).ok()?.0
     }
 
+    /// Waits, for this client's timeout at most, until it has a node that is serving and is not cut off.
+    #[doc(hidden)]
+    pub async fn until_served(&self) -> Result<(), Error> {
+        let began = Instant::now();
+        while self.tasks.shared.with(|dispatcher| dispatcher.is_adrift()) {
+            if began.elapsed() >= self.timeout {
+                let message = "every node in reach is down, or cut off from most of its zone";
+                return Err(Error::new(Reason::Unreachable, message));
+            }
+            tokio::time::sleep(PAUSE).await;
+        }
+        Ok(())
+    }
+
     /// Makes a call to the cluster service that is harmless to repeat. If the nearest node fails, as one
     /// that is cut off does, it asks another, until one answers or refuses or this client's timeout passes.
     pub async fn ask<R: Clone, T, F>(

@@ -111,11 +111,11 @@ async fn follow_topology(shared: Arc<Shared>, seeds: Vec<(Option<u32>, String)>)
     loop {
         tokio::time::sleep(TOPOLOGY_CHECK).await;
         let known = shared.topology.borrow().catalog_version;
-        let ((newest, holder), nearest) =
-            shared.with(|it| (it.newest_catalog_version(), it.nearest(None)));
-        checks_disconnected = if nearest.is_some() { 0 } else { checks_disconnected + 1 };
+        let ((newest, holder), nearest, is_adrift) =
+            shared.with(|it| (it.newest_catalog_version(), it.nearest(None), it.is_adrift()));
+        checks_disconnected = if is_adrift { checks_disconnected + 1 } else { 0 };
         if checks_disconnected % CHECKS_PER_REDIAL == CHECKS_PER_REDIAL - 1 {
-            shared.with(|it| it.redial_avoided(Instant::now()));
+            shared.with(|it| it.redial_avoided(Instant::now(), shared.detour.is_some()));
         }
         if newest <= known && checks_disconnected % CHECKS_PER_SEARCH != CHECKS_PER_SEARCH - 1 {
             continue;

@@ -12,6 +12,7 @@
 //! - `founding` notices a cluster that was never founded, and `catalog_sync` keeps the catalog new;
 //! - `admission` says which ranks of work the node has the CPU to begin;
 //! - `surroundings` says which peers are monitored for their own sake;
+//! - `hearing` says how much of its zone the node hears;
 //! - `placement` says, as pure functions of the view, where a partition should be;
 //! - `view` is what is published;
 //! - `marks` lists how far the disk has come with nodes of other zones, and so finds out if it has gone back;
@@ -29,6 +30,7 @@ mod cluster;
 mod failing_disk;
 mod first_catalog;
 mod founding;
+mod hearing;
 mod lifecycle;
 mod limits;
 mod losses;

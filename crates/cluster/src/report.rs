@@ -1,5 +1,6 @@
 //! What a node tells its driver about itself, for logs, metrics and operators.
 
+use std::cmp::Ordering;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -189,6 +190,10 @@ pub struct Slack {
     pub has_quorum: bool,
     /// Whether it has peers on other hosts, and all of them are silent.
     pub hears_nobody: bool,
+    /// Whether any of its partitions has no election quorum that is up.
+    pub lacks_quorum: bool,
+    /// What it hears of its zone, against what it does not.
+    pub zone_heard: Option<Ordering>,
 }
 
 /// How many live intents some partitions have.
@@ -252,9 +257,21 @@ pub struct AtRisk {
 
 impl Status {
     /// Whether it hears no other host, and has no partition that can do without them.
-    pub fn is_cut_off(&self) -> bool {
+    pub fn is_isolated(&self) -> bool {
         let slack = &self.stats.at_risk.slack;
         slack.hears_nobody && !slack.has_quorum
+    }
+
+    /// Whether it cannot reach most of its zone, so that any other node would serve a client better. It
+    /// still serves what it can. Silent nodes that none of its partitions needs, such as new ones, are no reason.
+    pub fn is_cut_off(&self) -> bool {
+        let slack = &self.stats.at_risk.slack;
+        self.is_isolated()
+            || match slack.zone_heard {
+                Some(Ordering::Less) => slack.lacks_quorum || !slack.has_quorum,
+                Some(Ordering::Equal) => !slack.has_quorum,
+                Some(Ordering::Greater) | None => false,
+            }
     }
 }
 

@@ -87,6 +87,9 @@ pub(crate) struct Shared {
     catalog_changed_us: AtomicU64,
     pub(crate) status: watch::Sender<Option<Arc<Status>>>,
     pub(crate) stopping: watch::Sender<bool>,
+    /// See [`Status::is_cut_off`]. Every batch of replies reads it.
+    is_cut_off: AtomicBool,
+    cut_off_changes: watch::Sender<()>,
     /// Whether the node is serving, whatever room its disk has.
     pub(crate) ready: AtomicBool,
     /// Whether it turns requests away all the same, as it does once its reserve has run out.
@@ -141,6 +144,8 @@ impl NodeHandle {
             catalog_changed_us: AtomicU64::new(edgeward_link::now_us()),
             status: watch::Sender::new(None),
             stopping: watch::Sender::new(false),
+            is_cut_off: AtomicBool::new(false),
+            cut_off_changes: watch::Sender::new(()),
             ready: AtomicBool::new(false),
             has_stepped_aside: AtomicBool::new(false),
             slow: AtomicBool::new(false),
@@ -304,7 +309,16 @@ impl NodeHandle {
 
     /// Whether a load balancer should send it new clients.
     pub(crate) fn is_fit_for_clients(&self) -> bool {
-        self.is_ready() && !self.has_expired()
+        self.is_ready() && !self.has_expired() && !self.is_cut_off()
+    }
+
+    /// Whether clients should use it only while they have no other node.
+    pub(crate) fn is_cut_off(&self) -> bool {
+        self.shared.is_cut_off.load(Relaxed)
+    }
+
+    pub(crate) fn cut_off_changes(&self) -> watch::Receiver<()> {
+        self.shared.cut_off_changes.subscribe()
     }
 
     /// Passes an operator's word to the present run. It goes unanswered if there is none, or another word overtakes it.
@@ -412,7 +426,7 @@ impl NodePort {
                 && !it.disk_stalled
                 && !it.lacks_catalog
                 && !it.is_unfounded
-                && !it.is_cut_off()
+                && !it.is_isolated()
         };
         let version = match &status {
             Some(status) if !status.lacks_catalog => {
@@ -423,6 +437,11 @@ impl NodePort {
         self.shared.caught_up_at.store(version, Release);
         self.shared.ready.store(status.as_ref().is_some_and(ready), Relaxed);
         self.shared.slow.store(status.as_ref().is_some_and(|it| it.outliers.is_slow), Relaxed);
+        let is_cut_off = status.as_ref().is_some_and(Status::is_cut_off);
+        if self.shared.is_cut_off.swap(is_cut_off, Relaxed) != is_cut_off {
+            tracing::info!(is_cut_off, "the node has lost or regained most of its zone");
+            self.shared.cut_off_changes.send_replace(());
+        }
         self.shared.status.send_replace(status.map(Arc::new));
     }
 

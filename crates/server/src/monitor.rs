@@ -111,7 +111,8 @@ async fn readiness(State(handle): State<NodeHandle>) -> (StatusCode, &'static st
                 "the cluster was never founded, or its nodes have lost their disks\n"
             }
             Phase::Serving if status.lacks_catalog => "waiting for the newest catalog\n",
-            Phase::Serving if status.is_cut_off() => "cut off from all other hosts\n",
+            Phase::Serving if status.is_isolated() => "cut off from all other hosts\n",
+            Phase::Serving if status.is_cut_off() => "cut off from most of its zone\n",
             Phase::Serving => return (StatusCode::OK, "ready\n"),
             Phase::Checking => "asking peers whether the disk is up to date\n",
             Phase::Leaving | Phase::Left => "stopping\n",

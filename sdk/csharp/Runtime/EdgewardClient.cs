@@ -245,7 +245,7 @@ namespace Edgeward
                 await Task.Delay(TopologyCheckMs, _disposal.Token).ConfigureAwait(false);
                 var news = await Session.AskAsync(it => new { it.CatalogVersion, it.CatalogNode, it.NearestNode }).ConfigureAwait(false);
                 checksAlone = news.NearestNode == null ? (checksAlone + 1) % ChecksPerSearch : 0;
-                if (checksAlone % ChecksPerRedial == ChecksPerRedial - 1) Session.Post(dispatcher => dispatcher.RedialAvoided());
+                if (checksAlone % ChecksPerRedial == ChecksPerRedial - 1) Session.Post(dispatcher => dispatcher.RedialAvoided(source.HasDetour));
                 string site = Interlocked.Exchange(ref _unheardSite, null);
                 if (news.CatalogVersion <= Topology.CatalogVersion && checksAlone < ChecksPerSearch - 1 && site == null) continue;
                 try

@@ -57,6 +57,7 @@ namespace Edgeward.Tests
         private bool _silent;
         private bool _avoid;
         private bool _slow;
+        private bool _cutOff;
         private bool _receiving;
         private long _maxWaitMs;
         private long _minTimeMs;
@@ -124,6 +125,7 @@ namespace Edgeward.Tests
             bool wasSilent = _silent;
             if (!step["silent"].IsNull) _silent = step["silent"].Boolean;
             if (!step["avoid"].IsNull) _avoid = step["avoid"].Boolean;
+            if (!step["cut_off"].IsNull) _cutOff = step["cut_off"].Boolean;
             if (!step["slow"].IsNull) _slow = step["slow"].Boolean;
             if (!step["max_wait_ms"].IsNull) _maxWaitMs = step["max_wait_ms"].Integer;
             if (!step["receiving"].IsNull) _receiving = step["receiving"].Boolean;
@@ -181,6 +183,7 @@ namespace Edgeward.Tests
             if (_silent || _listener == null) return;
             IsOpen = true;
             batch.Boolean(3, _avoid).Integer(5, _callLimit).Integer(6, _maxWaitMs).Boolean(7, _slow).Boolean(8, _receiving).Integer(9, _minTimeMs);
+            batch.Boolean(16, _cutOff);
             batch.Integer(10, _destinationLimit);
             _listener.OnMessage(new ProtoReader(batch.Buffer, 0, batch.Length));
         }

@@ -3020,7 +3020,8 @@ type FeedResponse struct {
 	Leader  *uint32 `protobuf:"varint,2,opt,name=leader,proto3,oneof" json:"leader,omitempty"`
 	Receipt []byte  `protobuf:"bytes,3,opt,name=receipt,proto3" json:"receipt,omitempty"`
 	// At most so many of that node's partitions have something that the group has yet to acknowledge.
-	// Absent if it is down.
+	// Absent if it has been removed, or with a lease of zero if it is down. With any other lease, a node
+	// that cannot reach it fails the call as `REASON_UNAVAILABLE`: ask again, through another if you can.
 	WaitingPartitions *uint32 `protobuf:"varint,4,opt,name=waiting_partitions,json=waitingPartitions,proto3,oneof" json:"waiting_partitions,omitempty"`
 	// What its partitions keep for all the feed's groups.
 	KeptBytes uint64 `protobuf:"varint,5,opt,name=kept_bytes,json=keptBytes,proto3" json:"kept_bytes,omitempty"`
@@ -4574,6 +4575,9 @@ type ReplyBatch struct {
 	// The nodes of its zone that this one has just found down. A client whose own ping to one of them
 	// is overdue should leave it at once.
 	Down []uint32 `protobuf:"varint,11,rep,name=down,proto3" json:"down,omitempty"`
+	// The node cannot reach most of its zone: use it only while there is no other, and move the calls that
+	// it has. It sends a batch unasked when this changes.
+	CutOff bool `protobuf:"varint,16,opt,name=cut_off,json=cutOff,proto3" json:"cut_off,omitempty"`
 	// Only on a WebSocket with `StreamHello.in_parts`, each alone in its message: the pieces of one
 	// encoded `ReplyBatch`, in order. No other batch comes between them.
 	Part     []byte `protobuf:"bytes,13,opt,name=part,proto3" json:"part,omitempty"`
@@ -4689,6 +4693,13 @@ func (x *ReplyBatch) GetDown() []uint32 {
 		return x.Down
 	}
 	return nil
+}
+
+func (x *ReplyBatch) GetCutOff() bool {
+	if x != nil {
+		return x.CutOff
+	}
+	return false
 }
 
 func (x *ReplyBatch) GetPart() []byte {
@@ -6383,7 +6394,7 @@ const file_edgeward_v1_edgeward_proto_rawDesc = "" +
 	"\x05trade\x18\x15 \x01(\v2\x19.edgeward.v1.TradeRequestH\x00R\x05trade\x12.\n" +
 	"\x04feed\x18\x16 \x01(\v2\x18.edgeward.v1.FeedRequestH\x00R\x04feed\x12\x14\n" +
 	"\x05trace\x18\x10 \x01(\bR\x05traceB\t\n" +
-	"\arequest\"\xbe\x03\n" +
+	"\arequest\"\xd7\x03\n" +
 	"\n" +
 	"ReplyBatch\x12,\n" +
 	"\areplies\x18\x01 \x03(\v2\x12.edgeward.v1.ReplyR\areplies\x12'\n" +
@@ -6398,7 +6409,8 @@ const file_edgeward_v1_edgeward_proto_rawDesc = "" +
 	"\vmin_time_ms\x18\t \x01(\rR\tminTimeMs\x12+\n" +
 	"\x11destination_limit\x18\n" +
 	" \x01(\rR\x10destinationLimit\x12\x16\n" +
-	"\x04down\x18\v \x03(\rB\x02\x10\x00R\x04down\x12\x12\n" +
+	"\x04down\x18\v \x03(\rB\x02\x10\x00R\x04down\x12\x17\n" +
+	"\acut_off\x18\x10 \x01(\bR\x06cutOff\x12\x12\n" +
 	"\x04part\x18\r \x01(\fR\x04part\x12\x1b\n" +
 	"\tlast_part\x18\x0e \x01(\fR\blastPart\x12(\n" +
 	"\x05error\x18\x0f \x01(\v2\x12.edgeward.v1.ErrorR\x05error\"\x99\x05\n" +

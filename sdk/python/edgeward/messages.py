@@ -520,6 +520,7 @@ class ReplyBatch:
     part: bytes = b""
     last_part: bytes = b""
     error: Error | None = None
+    cut_off: bool = False
 
 
 @dataclass(slots=True)

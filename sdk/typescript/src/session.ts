@@ -200,7 +200,7 @@ export class Session {
       const { newestCatalog, nearestNode, identity } = this.dispatcher;
       checksAlone = nearestNode === undefined ? checksAlone + 1 : 0;
       const isStuck = checksAlone % CHECKS_PER_REDIAL === CHECKS_PER_REDIAL - 1;
-      if (isStuck) this.dispatcher.redialAvoided();
+      if (isStuck) this.dispatcher.redialAvoided(this.#detour.url !== undefined);
       const isLost = checksAlone % CHECKS_PER_SEARCH === CHECKS_PER_SEARCH - 1;
       const site = this.#unheardSite;
       this.#unheardSite = undefined;

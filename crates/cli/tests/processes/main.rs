@@ -9,6 +9,7 @@ mod clients;
 mod clocks;
 mod cold;
 mod commands;
+mod consumers;
 mod crowds;
 mod demo;
 mod deploy;

@@ -32,6 +32,18 @@ fn a_node_that_is_cut_off_from_all_others_is_not_ready() {
 }
 
 #[test]
+fn a_site_that_is_cut_off_from_its_zone_is_not_ready() {
+    let cluster =
+        TestCluster::create(TopologyFile::grid([1, 3, 2], |_, _| 10, loopback_addresses()), &[]);
+    cluster.start_and_wait();
+    let ready = || Vec::from_iter((0..6).map(|node| cluster.is_ready(NodeId(node))));
+    cut_off(&cluster, &[NodeId(0), NodeId(1)]);
+    until("it alone to say so", || ready() == [false, false, true, true, true, true]);
+    cluster.set_rules(&Rules::harmless()).unwrap();
+    until("its return", || ready() == [true; 6]);
+}
+
+#[test]
 fn nodes_of_two_zones_that_share_a_partition_with_groups_of_one_may_not_stop_together() {
     let file = TopologyFile::grid([3, 1, 1], |_, _| 10, loopback_addresses());
     let cluster = TestCluster::create(TopologyFile { directory_partitions: 4, ..file }, &[]);

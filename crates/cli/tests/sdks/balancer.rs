@@ -32,6 +32,12 @@ async fn a_client_leaves_a_node_that_is_cut_off() -> Result<()> {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_client_leaves_a_site_that_is_cut_off() -> Result<()> {
+    let setup = Setup { shape: [1, 3, 2], balancers: &[(0, 2)], ..ONE_ZONE };
+    outlive(setup, |cluster| cut_off(cluster, &[FIRST, NodeId(1)])).await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_client_changes_to_another_seed_when_the_first_is_cut_off() -> Result<()> {
     outlive(Setup { balancers: &[(0, 0), (1, 1)], ..ONE_ZONE }, cut_off_first).await
 }
@@ -57,7 +63,11 @@ async fn a_client_outlives_the_removal_of_its_zone() -> Result<()> {
 }
 
 fn cut_off_first(cluster: &Cluster) -> Result<()> {
-    let cuts = Cut::around_nodes(&[FIRST], cluster.topology()).into_iter().collect();
+    cut_off(cluster, &[FIRST])
+}
+
+fn cut_off(cluster: &Cluster, nodes: &[NodeId]) -> Result<()> {
+    let cuts = Cut::around_nodes(nodes, cluster.topology()).into_iter().collect();
     cluster.set_rules(&Rules { cuts, ..Rules::default() })?;
     while cluster.metric(FIRST, "edgeward_peers_down")? < 3.0 {
         std::thread::sleep(std::time::Duration::from_millis(50));

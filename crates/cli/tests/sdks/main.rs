@@ -7,6 +7,7 @@
 mod bad_text;
 mod balancer;
 mod bank;
+mod cut_site;
 mod deciders;
 mod faults;
 mod history;

@@ -88,10 +88,15 @@ async fn a_snapshot_waits_out_a_players_rate() -> Result<()> {
 }
 
 pub(crate) fn player_token(cluster: &Cluster, subject: &str) -> Result<String> {
+    bag_token(cluster, subject, "--access read --rate 30")
+}
+
+pub(crate) fn bag_token(cluster: &Cluster, subject: &str, flags: &str) -> Result<String> {
     let node = cluster.topology().nodes().next().context("there is no node")?;
     let output = Command::new(BINARY)
         .args(["token", "create", subject])
-        .args("--access read --keyspace local --partition bag --rate 30 --json".split(' '))
+        .args(flags.split(' '))
+        .args("--keyspace local --partition bag --json".split(' '))
         .arg("--secrets")
         .arg(cluster.ca_path().parent().context("it is in a folder")?)
         .env("EDGEWARD_ADDRESS", &node.client_address)

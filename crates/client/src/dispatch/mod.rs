@@ -203,18 +203,24 @@ impl Dispatcher {
 
     /// Replaces every stream, since each is bound to the token that opened it.
     pub(crate) fn reconnect(&mut self, now: Instant) {
+        // A refusal of the old token says nothing of the new.
+        self.connection_error = Error::new(Reason::Unreachable, "no node is serving");
         let nodes: Vec<_> = self.links.in_reach().collect();
         let ended: Vec<_> = nodes.into_iter().filter_map(|it| self.links.close(now, it)).collect();
         self.on_streams_ended(now, ended);
     }
 
     /// Ends the idle streams of nodes that ask to be avoided, since their address may lead to another node next time.
-    pub(crate) fn redial_avoided(&mut self, now: Instant) {
-        let is_useless = |it: &mut Stream| it.standing() == Standing::Avoided && it.is_idle();
+    /// If a seed carries the stream, that is the only way to leave a node that is cut off, too.
+    pub(crate) fn redial_avoided(&mut self, now: Instant, is_detour: bool) {
+        let is_useless = |it: &mut Stream| {
+            it.standing() == Standing::Avoided && it.is_idle() || is_detour && it.is_cut_off()
+        };
         for node in self.links.in_reach().collect::<Vec<_>>() {
             if self.links.stream(node).is_some_and(is_useless) {
-                self.links.close(now, node);
+                let ended = self.links.close(now, node);
                 self.connection_error = all_avoided();
+                self.on_streams_ended(now, ended);
             }
         }
     }
@@ -273,6 +279,11 @@ impl Dispatcher {
         self.links.choose(self.rng.random(), None, avoided, |_| true)
     }
 
+    /// Whether it has no node but those that are cut off, or ask to be avoided.
+    pub(crate) fn is_adrift(&self) -> bool {
+        self.links.best_standing() > Standing::Slow
+    }
+
     pub(crate) fn is_settled(&self) -> bool {
         self.links.is_settled()
     }
@@ -284,11 +295,15 @@ impl Dispatcher {
     /// Gives a call to the best stream, which it returns, or parks it.
     fn route(&mut self, now: Instant, held: Held) -> Option<&mut Stream> {
         let (id, call) = (held.1, &mut self.calls[held.1]);
-        let (way, leader) = self.leaders.get(call.hash()).map(|it| self.links.approach(it)).unzip();
+        let hint = self.leaders.get(call.hash());
+        let (way, leader) = hint.map(|it| self.links.approach(it)).unzip();
         call.set_way(way.unwrap_or(Way::Unknown));
         let (leader, call) = (leader.or(self.links.site_leader()), &self.calls[id]);
-        let Some(mut node) = self.links.choose(call.hash(), leader, call.avoided_node(), |_| true)
-        else {
+        // A few partitions can be served only on the far side of a cut.
+        let cut_off = hint.map(|it| it.leader).filter(|it| call.found_no_leader_without(*it));
+        let cut_off = cut_off.filter(|it| self.links.standing(*it) == Standing::CutOff);
+        let best = || self.links.choose(call.hash(), leader, call.avoided_node(), |_| true);
+        let Some(mut node) = cut_off.or_else(best) else {
             self.calls.set_timer(id, call.cutoff());
             self.calls[id].set_place(Place::Parked);
             self.parked.push_back(held);
@@ -303,7 +318,14 @@ impl Dispatcher {
     }
 
     /// A node's standing has changed, so every call that waits to be sent chooses its node again.
+    /// So do those that a node which is cut off may never answer.
     fn choose_again(&mut self, now: Instant) {
+        for id in self.links.stranded() {
+            if now < self.calls[id].cutoff() {
+                self.stop_awaiting(id);
+                self.retry(now, id);
+            }
+        }
         let mut waiting = Vec::from(std::mem::take(&mut self.parked));
         for node in self.links.in_reach().collect::<Vec<_>>() {
             let Some(stream) = self.links.stream(node) else { continue };
@@ -344,7 +366,9 @@ impl Dispatcher {
         let call = &self.calls[id];
         if now >= call.cutoff() {
             self.give_up(id);
-        } else if call.retry_need().is_none_or(|need| self.budget.spend(need)) {
+        } else if call.retry_need().is_none_or(|need| self.budget.spend(need))
+            || call.is_forsaken(now)
+        {
             self.stats.retries += 1;
             self.calls[id].on_retry();
             self.route(now, (now, id));
@@ -393,6 +417,7 @@ impl Dispatcher {
             Place::Resting => self.retry(now, id),
             Place::Sent { node, .. } => {
                 if !self.hedge(now, id, node, Need::Medium) {
+                    self.doubt(now, node);
                     let (again, call) = (now + self.pause_for_budget(), &self.calls[id]);
                     let at = if call.may_hedge(again) { again } else { call.deadline() };
                     self.calls.set_timer(id, at);
@@ -422,6 +447,9 @@ impl Dispatcher {
             error.set_fate(Fate::Refused);
             error.request_id.clear();
         }
+        if !matches!(response, reply::Response::Error(_)) {
+            self.links.stream(node).into_iter().for_each(|it| it.on_served(now));
+        }
         let is_awaited = matches!(call.place(), Place::Sent { .. }) && attempt == call.attempt();
         match response {
             reply::Response::Error(error) if is_awaited => self.on_error(now, id, node, error),
@@ -444,6 +472,9 @@ impl Dispatcher {
             || matches!(error.reason(), Reason::RequestIdExpired | Reason::RequestIdFromFuture)
             || is_overload && self.links.stream(node).is_some_and(|it| it.is_in_excess());
         self.stats.overloads += u64::from(is_overload);
+        if matches!(error.reason(), Reason::Unavailable | Reason::TimedOut) {
+            self.doubt(now, node);
+        }
         let call = &mut self.calls[id];
         let backoff = self.rng.random_range(call.backoff() / 2..=call.backoff());
         let wait = Duration::from_millis(error.retry_after_ms.into());
@@ -459,8 +490,16 @@ impl Dispatcher {
         }
     }
 
+    /// On a slow link every call is late, through any node.
+    fn doubt(&mut self, now: Instant, node: u32) {
+        if now >= self.link_slow_until {
+            self.links.doubt(now, node);
+        }
+    }
+
     fn check_stream(&mut self, now: Instant, node: u32, own_pause: Duration, is_lenient: bool) {
         let Some(stream) = self.links.stream(node) else { return };
+        stream.end_old_doubt(now);
         if matches!(stream.stake(), Stake::Calls) {
             self.ticks.note_busy(now);
         }

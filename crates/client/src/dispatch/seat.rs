@@ -13,6 +13,28 @@ const FIRST_GAP: Duration = Duration::from_millis(20);
 const LONGEST_GAP: Duration = Duration::from_secs(2);
 /// A tier in which so many nodes have yet to answer is passed over.
 pub(super) const MOST_OPENING: usize = 2;
+const FIRST_DOUBT_GAP: Duration = Duration::from_secs(1);
+const LONGEST_DOUBT_GAP: Duration = Duration::from_secs(16);
+/// After so long with no doubt, the gaps begin again.
+const CALM: Duration = Duration::from_secs(60);
+
+/// When a player last left a node for want of service, and the gap that follows. It leaves ever more
+/// seldom, since no node can serve a partition that is down.
+#[derive(Default)]
+pub(super) struct Doubts(Option<(Instant, Duration)>);
+
+impl Doubts {
+    /// Counts one, unless it is too soon.
+    pub(super) fn admit(&mut self, now: Instant) -> bool {
+        let gap = match self.0 {
+            Some((at, gap)) if now < at + gap => return false,
+            Some((at, gap)) if now < at + CALM => LONGEST_DOUBT_GAP.min(2 * gap),
+            _ => FIRST_DOUBT_GAP,
+        };
+        self.0 = Some((now, gap));
+        true
+    }
+}
 
 #[derive(Default)]
 pub(super) struct Seat {

@@ -40,6 +40,7 @@ pub(super) struct Node {
     pub(super) silent: bool,
     pub(super) avoid: bool,
     pub(super) slow: bool,
+    pub(super) cut_off: bool,
     pub(super) call_limit: Option<u64>,
     pub(super) destination_limit: u32,
     pub(super) max_wait_ms: u32,
@@ -174,6 +175,7 @@ impl World {
         let batch = ReplyBatch {
             avoid,
             slow,
+            cut_off: node.cut_off,
             call_limit,
             destination_limit,
             max_wait_ms,

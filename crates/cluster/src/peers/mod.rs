@@ -34,6 +34,7 @@ pub use incarnations::Incarnations;
 pub(crate) use link::Probe;
 pub use own_pauses::OwnPauses;
 pub use path::Route;
+pub(crate) use peer::was_heard_since;
 pub use peer::{Liveness, Peer, detection_time, is_heard, is_quiet, was_seen_to_restart};
 pub(crate) use table::Signal;
 pub use watch::Duty;

@@ -131,7 +131,7 @@ fn a_member_that_is_low_on_room_is_needed_for_its_vote() -> Result<(), Violation
 }
 
 #[test]
-fn a_node_is_cut_off_only_if_it_hears_nobody_and_can_serve_nothing() -> Result<(), Violation> {
+fn a_node_is_isolated_only_if_it_hears_nobody_and_can_serve_nothing() -> Result<(), Violation> {
     let tolerances = [Tolerance::LOCAL, Tolerance { f_d: 0, f_z: 0 }];
     let mut plan = Plan::calm([3, 3, 1], &tolerances);
     plan.settings.placement.follow = false;
@@ -139,20 +139,43 @@ fn a_node_is_cut_off_only_if_it_hears_nobody_and_can_serve_nothing() -> Result<(
     (0..2).try_for_each(|partition| cluster.put(partition))?;
     cluster.move_to(1, NODES[1])?;
     cluster.settle()?;
-    let cases =
-        [(cluster.zone(ZoneId(0)), false), (NODES[0].into(), true), (NODES[1].into(), false)];
+    let cases = [
+        (cluster.zone(ZoneId(0)), (false, false)),
+        (NODES[0].into(), (true, true)),
+        (NODES[1].into(), (false, true)),
+    ];
     for (nodes, expected) in cases {
         cluster.isolate(nodes);
         cluster.wait(3000)?;
         for node in cluster.all().iter() {
-            assert_eq!(
-                status(&cluster, node).is_cut_off(),
-                expected && nodes.contains(node),
-                "{node}"
-            );
+            let status = status(&cluster, node);
+            let expected = if nodes.contains(node) { expected } else { (false, false) };
+            assert_eq!((status.is_isolated(), status.is_cut_off()), expected, "{node}");
         }
         cluster.heal();
         cluster.settle()?;
+    }
+    cluster.finish()
+}
+
+#[test]
+fn the_nodes_of_a_site_that_has_lost_its_uplink_say_so() -> Result<(), Violation> {
+    let mut cluster = Cluster::start(Plan::calm([2, 3, 3], &[Tolerance::LOCAL]))?;
+    cluster.put(0)?;
+    cluster.settle()?;
+    let site = edgeward_sim::Nodes::from_iter(NODES[..3].iter().copied());
+    for (is_cut, wait_ms) in [(true, 1000), (false, 3000)] {
+        if is_cut {
+            cluster.isolate(site);
+        } else {
+            cluster.heal();
+        }
+        cluster.wait(wait_ms)?;
+        for node in cluster.all().iter() {
+            let status = status(&cluster, node);
+            let expected = (false, is_cut && site.contains(node));
+            assert_eq!((status.is_isolated(), status.is_cut_off()), expected, "{node}");
+        }
     }
     cluster.finish()
 }

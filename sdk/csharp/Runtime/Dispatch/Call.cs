@@ -48,6 +48,10 @@ namespace Edgeward.Dispatch
         private int _attemptsInDoubt;
         private Failure _lastError;
 
+        /// <summary>Whether a node has answered any attempt, and when the last began.</summary>
+        private bool _wasAnswered;
+        private double _sentAt;
+
         protected Call(RequestType type, Route route, byte[] request, WriteId id, double now, double timeoutMs)
         {
             _type = type;
@@ -105,6 +109,8 @@ namespace Edgeward.Dispatch
 
         public bool IsWatch => _type == RequestType.Watch;
 
+        public bool WasUnavailable => _lastError?.Reason == ErrorReason.Unavailable;
+
         public bool HasError => _lastError != null;
 
         public int RetryReserve => _attempts <= 1 ? RetryBudget.FirstRetryReserve : RetryBudget.LaterRetryReserve;
@@ -157,6 +163,7 @@ namespace Edgeward.Dispatch
             if (_lastError == null && now - WaitingSince > _timeoutMs / 2) _lastError = Failure.NoRoom(node);
             _attempts++;
             _attemptsInDoubt++;
+            _sentAt = now;
             double left = Deadline - now;
             double margin = Math.Min(MaxMarginMs, left / 3) + 2 * roundTripMs;
             long allowedMs = (long)Math.Max(Math.Max(left - margin, left / 4), 1);
@@ -164,11 +171,18 @@ namespace Edgeward.Dispatch
             CallMessage.Encode(batch, Tag, (int)Math.Min(allowedMs, int.MaxValue)).Blob((int)_type, (Bytes)_request).End(mark);
         }
 
+        /// <summary>
+        /// Whether it must be retried even if the budget is empty, since no node has answered it. That waits a while, as a node that
+        /// is only starved will answer, and free copies would starve it further.
+        /// </summary>
+        public bool IsForsaken(double now) => !_wasAnswered && now - _sentAt >= Math.Min(PatienceMs, (Cutoff - _sentAt) / 2);
+
         public bool IsAwaiting(long tag) => Place == Place.Sent && tag == Tag;
 
         /// <summary>Any one of its attempts has failed.</summary>
         public void OnError(Failure error)
         {
+            _wasAnswered = true;
             if (error.Fate != Fate.Unknown) _attemptsInDoubt--;
             _lastError = error;
         }

@@ -71,8 +71,8 @@ namespace Edgeward.Dispatch
         /// <summary>The node that first spoke of <see cref="CatalogVersion"/>.</summary>
         public Node CatalogNode { get; private set; }
 
-        /// <summary>One of the nearest usable nodes, or null.</summary>
-        public Node NearestNode => _links.Choose(_random.Next(), null, null, false)?.Node;
+        /// <summary>One of the nearest nodes that are usable and not cut off, or null.</summary>
+        public Node NearestNode => _links.BestStanding > Standing.Slow ? null : _links.Choose(_random.Next(), null, null, false)?.Node;
 
         public void Start(Call call)
         {
@@ -114,10 +114,14 @@ namespace Edgeward.Dispatch
             _links.Maintain(now, 0);
         }
 
-        /// <summary>Ends the idle streams of nodes that ask to be avoided, since their address may lead to another node next time.</summary>
-        public void RedialAvoided()
+        /// <summary>
+        /// Ends the idle streams of nodes that ask to be avoided, since their address may lead to another node next time. If a seed
+        /// carries the stream, that is the only way to leave a node that is cut off, too.
+        /// </summary>
+        public void RedialAvoided(bool isDetour)
         {
-            foreach (Link link in _links.InReach.Where(it => it.Standing == Standing.Avoided && it.Stream.IsIdle))
+            Func<Link, bool> isUseless = it => (it.Standing == Standing.Avoided && it.Stream.IsIdle) || (isDetour && it.Stream?.IsCutOff == true);
+            foreach (Link link in _links.InReach.Where(isUseless))
             {
                 link.Fail(Failure.Retryable(ErrorReason.NotServing, "every node has asked to be avoided"));
             }
@@ -206,6 +210,13 @@ namespace Edgeward.Dispatch
         private int? LeaderOf(Call call) =>
             _leaders.TryGetValue(call.Route, out int hint) ? _links.LikelyLeader(hint & 0xffff, hint >> 16 & 0xffff) : (int?)null;
 
+        /// <summary>For a call that has found no leader elsewhere, or null. A few partitions can be served only there.</summary>
+        private NodeStream CutOffLeader(Call call)
+        {
+            NodeStream leader = call.WasUnavailable && _leaders.TryGetValue(call.Route, out int hint) ? _links.StreamTo(hint & 0xffff) : null;
+            return leader?.Standing == Standing.CutOff && leader.Node.Id != call.Leaving?.Id ? leader : null;
+        }
+
         private int WayOf(Call call)
         {
             if (call.IsWatch) return Destinations.Watch;
@@ -216,7 +227,7 @@ namespace Edgeward.Dispatch
         private NodeStream Assign(double now, Call call)
         {
             call.Way = WayOf(call);
-            NodeStream stream = _links.Choose(call.Route.GetHashCode(), LeaderOf(call), call.Leaving, false);
+            NodeStream stream = CutOffLeader(call) ?? _links.Choose(call.Route.GetHashCode(), LeaderOf(call), call.Leaving, false);
             if (stream == null)
             {
                 Park(call);
@@ -234,9 +245,16 @@ namespace Edgeward.Dispatch
             Timers.Set(call, call.Cutoff);
         }
 
-        /// <summary>A node's standing has changed, so every call that waits to be sent chooses its node again.</summary>
+        /// <summary>
+        /// A node's standing has changed, so every call that waits to be sent chooses its node again. So do those that a node which is
+        /// cut off may never answer.
+        /// </summary>
         private void ChooseAgain(double now)
         {
+            foreach (Link link in _links.InReach.Where(it => it.Stream?.IsCutOff == true && _links.BestStanding <= Standing.Slow))
+            {
+                foreach (Call call in link.Stream.ListAwaited().Where(it => now < it.Cutoff)) Retry(now, Detach(call));
+            }
             List<Call> waiting = _parked.ToList();
             foreach (Link link in _links.InReach)
             {
@@ -278,7 +296,7 @@ namespace Edgeward.Dispatch
             {
                 GiveUp(call);
             }
-            else if (call.IsWatch || _budget.TrySpend(call.RetryReserve))
+            else if (call.IsWatch || _budget.TrySpend(call.RetryReserve) || call.IsForsaken(now))
             {
                 // A watch has one step under way at a time, so its retries cannot multiply, and are free.
                 Statistics.Retries++;
@@ -338,6 +356,7 @@ namespace Edgeward.Dispatch
             }
             else if (!TryHedge(now, call, RetryBudget.OverdueHedgeReserve))
             {
+                Doubt(now, call.Stream);
                 double again = now + _random.Jitter(BudgetPauseMs);
                 Timers.Set(call, call.MayHedge(again) ? again : call.Deadline);
             }
@@ -354,6 +373,7 @@ namespace Edgeward.Dispatch
         {
             if (!_calls.TryGetValue(reply.Tag >> Call.AttemptBits, out Call call)) return;
             if (reply.Leader.HasValue) NoteLeader(call.Route, reply.Leader.Value, reply.Body.Successor);
+            if (reply.Error == null) stream.OnServed(now);
             if (reply.Body.More)
             {
                 call.OnPush?.Invoke(reply.Body);
@@ -388,15 +408,23 @@ namespace Edgeward.Dispatch
                 call.Leaving = null;
                 Statistics.Overloads++;
             }
+            if (error.Reason == ErrorReason.Unavailable || error.Reason == ErrorReason.TimedOut) Doubt(now, stream);
             call.Excuse(error.RetryAfterMs);
             double retryAt = now + error.RetryAfterMs + _random.Jitter(call.BackoffMs);
             if (isFinal || retryAt >= call.Cutoff) GiveUp(call);
             else Timers.Set(call, retryAt);
         }
 
+        /// <summary>On a slow link every call is late, through any node.</summary>
+        private void Doubt(double now, NodeStream stream)
+        {
+            if (now >= _linkSlowUntil) _links.Doubt(now, stream);
+        }
+
         private void Check(double now, Link link, double ownPauseMs, bool isLenient)
         {
             NodeStream stream = link.Stream;
+            stream.EndOldDoubt(now);
 
             // The connection says nothing when it has drained.
             stream.SendHeld(now);

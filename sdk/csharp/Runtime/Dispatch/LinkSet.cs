@@ -23,6 +23,12 @@ namespace Edgeward.Dispatch
         /// <summary>A player passes over a tier in which so many nodes have yet to answer.</summary>
         private const int MostOpening = 2;
 
+        private const double FirstDoubtGapMs = 1000;
+        private const double LongestDoubtGapMs = 16000;
+
+        /// <summary>After so long with no doubt, the gaps begin again.</summary>
+        private const double CalmMs = 60000;
+
         private static readonly List<NodeStream> NoStreams = new List<NodeStream>();
 
         private readonly Func<Node, Link> _createLink;
@@ -44,6 +50,10 @@ namespace Edgeward.Dispatch
         private int _dials;
         private double _dialledAt;
         private double _dialGapMs;
+
+        /// <summary>When a player last left a node for want of service, and the gap that follows.</summary>
+        private double _doubtedAt = double.NegativeInfinity;
+        private double _doubtGapMs;
 
         /// <summary>A site's partitions are led from few nodes, so this is the best guess for a new partition.</summary>
         private int? _siteLeader;
@@ -139,6 +149,18 @@ namespace Edgeward.Dispatch
             return balance > 0;
         }
 
+        /// <summary>
+        /// A call has had no service through the stream. A player has no other to try, and so looks for one. It does so ever more
+        /// seldom, since no node can serve a partition that is down.
+        /// </summary>
+        public void Doubt(double now, NodeStream stream)
+        {
+            if (!_isPlayer || !IsHome(stream.Node.Id) || now - _doubtedAt < _doubtGapMs || !stream.IsDoubtful(now)) return;
+            _doubtGapMs = now - _doubtedAt < CalmMs ? Math.Min(2 * _doubtGapMs, LongestDoubtGapMs) : FirstDoubtGapMs;
+            _doubtedAt = now;
+            stream.Doubt(now);
+        }
+
         /// <summary>The best usable stream, or null, as "Choosing a node" in docs/reference/sdk-behaviour.md specifies.</summary>
         public NodeStream Choose(int hash, int? leader, Node leaving, bool mustSendAtOnce)
         {
@@ -183,8 +205,9 @@ namespace Edgeward.Dispatch
         /// <summary>Each flaw outweighs all later ones together.</summary>
         private static int Flaws(Link link, Node leaving, bool mustSendAtOnce)
         {
-            if (!link.IsUsable || (mustSendAtOnce && (link.Stream.IsStalled || !link.Stream.HasRoom))) return int.MaxValue;
-            return (link.Node.Id == leaving?.Id ? 8 : 0)
+            if (link.Standing > Standing.CutOff || (mustSendAtOnce && !link.Stream.IsClear)) return int.MaxValue;
+            return (link.Stream.IsCutOff ? 16 : 0)
+                + (link.Node.Id == leaving?.Id ? 8 : 0)
                 + (link.Tier >= HomeTiers ? 4 : 0)
                 + (link.Standing == Standing.Slow ? 2 : 0)
                 + (link.Node.Site == leaving?.Site ? 1 : 0);
@@ -219,12 +242,16 @@ namespace Edgeward.Dispatch
             double patienceMs = tiers.Any(tier => tier.Any(link => link.IsOpening)) ? SeatPatienceMs : 0;
             if (_dials > 0 && now - _dialledAt < Math.Max(_dialGapMs, patienceMs)) return;
             Link next = tiers.Where(tier => tier.Count(link => link.IsOpening) < MostOpening).SelectMany(tier => tier).Where(link => link.IsDue(now))
-                .OrderBy(link => link.Failures).ThenBy(link => link.Tier + _random.NextDouble()).FirstOrDefault();
+                .OrderBy(link => link.Failures).ThenBy(link => Distance(link) + _random.NextDouble()).FirstOrDefault();
             if (next == null) return;
             _dialGapMs = _random.Jitter(Math.Min(Link.FirstReconnectMs * Math.Pow(2, _dials++), LongestDialGapMs));
             _dialledAt = now;
             next.Open(now);
         }
+
+        /// <summary>In the client's zone, a site where a node is cut off comes last.</summary>
+        private int Distance(Link link) =>
+            link.Tier < HomeTiers && !InReach.Any(it => it.Node.Site == link.Node.Site && it.Stream?.IsCutOff == true) ? link.Tier : link.Tier + HomeTiers;
 
         private void SetReach(double now, int reach)
         {

@@ -5,11 +5,12 @@ using Edgeward.Wire;
 
 namespace Edgeward.Dispatch
 {
-    /// <summary>How good a choice a node is, the best first. The first two are usable.</summary>
+    /// <summary>How good a choice a node is, the best first. One that is cut off is used only for want of any other.</summary>
     internal enum Standing
     {
         Good,
         Slow,
+        CutOff,
         Avoided,
         Unreachable,
     }
@@ -26,6 +27,12 @@ namespace Edgeward.Dispatch
         /// <summary>The least time between two searches for calls that have been held for too long.</summary>
         private const double ShedGapMs = 20;
 
+        /// <summary>A player doubts no node that has served a call within this time.</summary>
+        private const double UnservedMs = 1000;
+
+        /// <summary>For how long it then looks for another.</summary>
+        private const double DoubtMs = 3000;
+
         private readonly IConnection _connection;
         private readonly TimerHeap _timers;
         private readonly ProtoWriter _batch = new ProtoWriter();
@@ -41,6 +48,8 @@ namespace Edgeward.Dispatch
         private long _sent;
         private long _demand;
         private double _shedAt = double.NegativeInfinity;
+        private double _servedAt = double.NegativeInfinity;
+        private double? _doubtedUntil;
 
         public NodeStream(Node node, IConnection connection, Keepalive keepalive, TimerHeap timers)
         {
@@ -57,8 +66,15 @@ namespace Edgeward.Dispatch
         public Standing Standing =>
             Keepalive.Suspicion >= Suspicion.Silent ? Standing.Unreachable :
             _advice.Avoid ? Standing.Avoided :
+            IsCutOff ? Standing.CutOff :
             _advice.Slow ? Standing.Slow :
             Standing.Good;
+
+        /// <summary>Whether the node has said so, or a player doubts it.</summary>
+        public bool IsCutOff => _advice.CutOff || _doubtedUntil.HasValue;
+
+        /// <summary>Whether the node is answering, and has room.</summary>
+        public bool IsClear => !IsStalled && HasRoom;
 
         public bool IsStalled => Keepalive.Suspicion != Suspicion.None;
 
@@ -79,7 +95,7 @@ namespace Edgeward.Dispatch
         /// out may pass the stream's limit.
         /// </summary>
         private int Limit =>
-            Standing > Standing.Slow || _connection.UnsentBytes >= FullBytes ? 0 :
+            Standing > Standing.CutOff || _connection.UnsentBytes >= FullBytes ? 0 :
             _sent < _advice.CallLimit ? int.MaxValue :
             Math.Min(_advice.DestinationLimit, (_awaited.Count - _awaitedWatches + 1) / 2);
 
@@ -98,6 +114,18 @@ namespace Edgeward.Dispatch
         /// share its trouble, and seem quick only because they are idle.
         /// </summary>
         public List<Call> ListMovable(double now) => ListHeld().FindAll(call => _advice.Avoid || IsInTimeFor(now, call));
+
+        public void OnServed(double now) => _servedAt = now;
+
+        /// <summary>Whether it has served nothing lately, though it is neither busy nor late.</summary>
+        public bool IsDoubtful(double now) => !IsInExcess && _advice.MinTimeMs == 0 && IsClear && !IsCutOff && now - _servedAt >= UnservedMs;
+
+        public void Doubt(double now) => _doubtedUntil = now + DoubtMs;
+
+        public void EndOldDoubt(double now)
+        {
+            if (now >= _doubtedUntil) _doubtedUntil = null;
+        }
 
         public void Advise(ReplyBatch advice) => _advice = advice;
 

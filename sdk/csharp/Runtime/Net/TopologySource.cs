@@ -192,6 +192,9 @@ namespace Edgeward.Net
         }
 
         /// <summary>The seed that answered last is used, and takes another node's place if its own has been removed.</summary>
+        /// <summary>Whether a seed carries the client's stream.</summary>
+        public bool HasDetour => _detourSeed != null;
+
         private void FollowDetour(IReadOnlyList<Json> zones, Uri source)
         {
             if (_detourSeed == null) return;

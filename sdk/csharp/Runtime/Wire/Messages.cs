@@ -235,6 +235,7 @@ namespace Edgeward.Wire
         public int MinTimeMs => _minTimeMs.Int32;
         public int DestinationLimit => _destinationLimit.Int32;
         public T[] ReadDown<T>(Func<ProtoReader, T> read) => _allFields.ReadAll(11, read);
+        public bool CutOff => _cutOff.Boolean;
         public Bytes Part => _part.Blob();
         public Bytes LastPart => _lastPart.Blob();
         public ErrorMessage? Error => _error.Field == 15 ? new ErrorMessage(_error.Message()) : (ErrorMessage?)null;
@@ -247,6 +248,7 @@ namespace Edgeward.Wire
         private readonly ProtoReader _receiving;
         private readonly ProtoReader _minTimeMs;
         private readonly ProtoReader _destinationLimit;
+        private readonly ProtoReader _cutOff;
         private readonly ProtoReader _part;
         private readonly ProtoReader _lastPart;
         private readonly ProtoReader _error;
@@ -267,6 +269,7 @@ namespace Edgeward.Wire
                     case 8: _receiving = from; break;
                     case 9: _minTimeMs = from; break;
                     case 10: _destinationLimit = from; break;
+                    case 16: _cutOff = from; break;
                     case 13: _part = from; break;
                     case 14: _lastPart = from; break;
                     case 15: _error = from; break;

@@ -13,6 +13,7 @@ namespace Edgeward.Wire
             DestinationLimit = batch.DestinationLimit;
             MaxWaitMs = batch.MaxWaitMs;
             Slow = batch.Slow;
+            CutOff = batch.CutOff;
             Receiving = batch.Receiving;
             MinTimeMs = batch.MinTimeMs;
             Error = batch.Error.HasValue ? Responses.ReadFailure(batch.Error.Value) : null;
@@ -31,6 +32,8 @@ namespace Edgeward.Wire
         public int MaxWaitMs { get; }
 
         public bool Slow { get; }
+
+        public bool CutOff { get; }
 
         /// <summary>Whether a batch is on its way to the node, slowly.</summary>
         public bool Receiving { get; }

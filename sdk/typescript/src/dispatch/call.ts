@@ -84,6 +84,9 @@ export class Call {
   readonly #tracer: Tracer | undefined;
   /** Whether the budget has paid for a retry. A hedge is none. */
   wasRetried = false;
+  /** Whether a node has answered any attempt, and when the last began. */
+  #wasAnswered = false;
+  #sentAt = 0;
   #deadline: number;
   #attempts = 0;
   /** The attempts that are not known to have come to nothing. */
@@ -112,6 +115,10 @@ export class Call {
   /** On a slow link a stream also stalls as a large call or reply sets out, so copies are limited. */
   get mayHedgeStall(): boolean {
     return this.#attempts <= 1 && this.#operation.request.length < LARGE_BYTES;
+  }
+
+  get wasUnavailable(): boolean {
+    return this.#lastError?.reason === "unavailable";
   }
 
   get hasError(): boolean {
@@ -150,6 +157,15 @@ export class Call {
     return this.#deadline - now >= Math.min(neededMs, (this.#operation.timeoutMs * 3) / 4);
   }
 
+  /**
+   * Whether it must be retried even if the budget is empty, since no node has answered it. That waits a
+   * while, as a node that is only starved will answer, and free copies would starve it further.
+   */
+  isForsaken(now: number): boolean {
+    const waitMs = Math.min(PATIENCE_MS, (this.cutoff - this.#sentAt) / 2);
+    return !this.#wasAnswered && now - this.#sentAt >= waitMs;
+  }
+
   mayHedge(at: number): boolean {
     return (this.kind === "read" || this.kind === "write") && at < this.cutoff;
   }
@@ -168,6 +184,7 @@ export class Call {
     this.node = node;
     this.#attempts++;
     this.#inDoubt++;
+    this.#sentAt = now;
     this.#tracer?.onSent(now, this.#tag);
     const left = this.deadline - now;
     const margin = Math.min(MAX_MARGIN_MS, left / 3) + 2 * roundTripMs;
@@ -182,6 +199,7 @@ export class Call {
   }
 
   onError(error: Failure): void {
+    this.#wasAnswered = true;
     if (error.fate !== "unknown") this.#inDoubt--;
     this.#lastError = error;
   }

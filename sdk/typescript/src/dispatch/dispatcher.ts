@@ -95,8 +95,9 @@ export class Dispatcher {
     return this.#newestCatalog;
   }
 
-  /** One of the nearest nodes that are serving. */
+  /** One of the nearest nodes that are serving, and not cut off. */
   get nearestNode(): number | undefined {
+    if (this.#links.bestStanding > Standing.Slow) return undefined;
     return this.#links.choose(this.stats.calls, undefined, undefined)?.node;
   }
 
@@ -142,11 +143,15 @@ export class Dispatcher {
     this.#links.maintain(now, 0);
   }
 
-  /** Ends idle streams to nodes that cannot serve. Their address may lead to another next time. */
-  redialAvoided(): void {
+  /**
+   * Ends idle streams to nodes that cannot serve. Their address may lead to another next time. If a
+   * seed carries the stream, that is the only way to leave a node that is cut off, too.
+   */
+  redialAvoided(isDetour: boolean): void {
     const why = retryable("not_serving", "every node has asked to be avoided");
     for (const stream of this.#links.streams) {
-      if (stream.standing !== Standing.Avoided || !stream.isIdle) continue;
+      const isUseless = stream.standing === Standing.Avoided && stream.isIdle;
+      if (!isUseless && !(isDetour && stream.isCutOff)) continue;
       this.#links.close(this.#platform.now(), stream.node, why);
     }
   }
@@ -176,6 +181,15 @@ export class Dispatcher {
     return standIn?.hasRoom && !standIn.isStalled ? standIn.node : leader;
   }
 
+  /** For a call that has found no leader elsewhere. A few partitions can be served only there. */
+  #cutOffLeader(call: Call): Stream | undefined {
+    const hint = call.wasUnavailable ? this.#leaders.get(call.route.name) : undefined;
+    const leader = hint === undefined ? undefined : this.#links.stream(hint & 0xffff);
+    return leader?.standing === Standing.CutOff && leader.node !== call.leaving
+      ? leader
+      : undefined;
+  }
+
   #wayOf(call: Call): string {
     if (call.kind === "watch") return "watch";
     const hint = this.#leaders.get(call.route.name);
@@ -186,7 +200,8 @@ export class Dispatcher {
   #route(now: number, call: Call): Stream | undefined {
     call.destination = `${this.#wayOf(call)}/${call.route.keyspace}`;
     const leader = this.#likelyLeader(call) ?? this.#links.siteLeader;
-    let stream = this.#links.choose(call.route.hash, leader, call.leaving);
+    let stream =
+      this.#cutOffLeader(call) ?? this.#links.choose(call.route.hash, leader, call.leaving);
     if (!stream) {
       call.place = "parked";
       this.#parked.add(call);
@@ -200,8 +215,17 @@ export class Dispatcher {
     return stream;
   }
 
-  /** A node's standing has changed, so every call that waits to be sent chooses its node again. */
+  /**
+   * A node's standing has changed, so every call that waits to be sent chooses its node again. So do
+   * those that a node which is cut off may never answer.
+   */
   #chooseAgain(now: number): void {
+    const hasBetter = this.#links.bestStanding <= Standing.Slow;
+    const cut = this.#links.streams.filter((it) => hasBetter && it.isCutOff);
+    for (const call of cut.flatMap((it) => it.awaited).filter((it) => now < it.cutoff)) {
+      this.#detach(call);
+      this.#retry(now, call);
+    }
     const waiting = [...this.#parked, ...this.#links.streams.flatMap((it) => it.movable(now))];
     waiting.sort((a, b) => a.waitingSince - b.waitingSince);
     const timely = waiting.filter((call) => now < call.cutoff);
@@ -215,7 +239,7 @@ export class Dispatcher {
   /** A stream other than the `late` node's that can take the call at once, if the budget allows. */
   #payForHedge(now: number, call: Call, late: number, need: Need): Stream | undefined {
     if (!call.mayHedge(now) || now < this.#linkSlowUntil) return undefined;
-    const isClear = (stream: Stream) => !stream.isStalled && stream.hasRoom;
+    const isClear = (stream: Stream) => stream.isClear;
     const stream = this.#links.choose(call.route.hash, this.#likelyLeader(call), late, isClear);
     if (!stream || stream.node === late || !this.#budget.spend(need)) return undefined;
     this.stats.hedges++;
@@ -237,7 +261,7 @@ export class Dispatcher {
     const need = call.retryNeed;
     if (now >= call.cutoff) {
       this.#giveUp(call);
-    } else if (!need || this.#budget.spend(need)) {
+    } else if (!need || this.#budget.spend(need) || call.isForsaken(now)) {
       this.stats.retries++;
       call.wasRetried = need !== undefined;
       call.waitingSince = now;
@@ -277,6 +301,7 @@ export class Dispatcher {
     } else if (call.place === "resting") {
       this.#retry(now, call);
     } else if (!this.#hedge(now, call, "overdueHedge")) {
+      this.#doubt(now, this.#links.stream(call.node)!);
       const again = now + jitter(this.#platform, BUDGET_PAUSE_MS);
       this.#timers.set(call, call.mayHedge(again) ? again : call.deadline);
     }
@@ -306,6 +331,7 @@ export class Dispatcher {
     const isAwaited = call.onReply(now, stream.node, reply);
     const leader = (reply.response ?? reply.error)?.leader;
     if (leader !== undefined) this.noteLeader(call.route, leader, reply.successor);
+    if (reply.response) stream.onServed(now);
     if (reply.response && reply.more) return call.push(reply.response);
     if (reply.response) {
       // Even from an earlier attempt: they all have one request ID, and so one result.
@@ -333,13 +359,20 @@ export class Dispatcher {
       // Another node would only forward to the same overloaded leader.
       call.leaving = undefined;
     }
+    if (error.reason === "unavailable" || error.reason === "timed_out") this.#doubt(now, stream);
     call.excuse(error.retryAfterMs ?? 0);
     const retryAt = now + (error.retryAfterMs ?? 0) + jitter(this.#platform, call.backoffMs);
     if (isFinal || retryAt >= call.cutoff) this.#giveUp(call);
     else this.#timers.set(call, retryAt);
   }
 
+  /** On a slow link every call is late, through any node. */
+  #doubt(now: number, stream: Stream): void {
+    if (now >= this.#linkSlowUntil) this.#links.doubt(now, stream);
+  }
+
   #check(now: number, stream: Stream, ownPauseMs: number, isLenient: boolean): void {
+    stream.endOldDoubt(now);
     // The socket says nothing when it has drained.
     stream.sendHeld(now);
     const { hasRoom, keepalive, node } = stream;

@@ -24,6 +24,10 @@ const SEAT_PATIENCE_MS = 500;
 const LONGEST_DIAL_GAP_MS = 2000;
 /** A player passes over a tier in which so many nodes have yet to answer. */
 const MOST_OPENING = 2;
+const FIRST_DOUBT_GAP_MS = 1000;
+const LONGEST_DOUBT_GAP_MS = 16_000;
+/** After so long with no doubt, the gaps begin again. */
+const CALM_MS = 60_000;
 
 /** What the links need from the dispatcher, and tell it. */
 export interface Owner {
@@ -70,6 +74,8 @@ export class Links {
   #reachedAt = 0;
   /** Only a player has one. All tiers are then in its reach, but one node has a stream. */
   #seat: typeof SEATED | undefined;
+  /** When a player last left a node for want of service, and the gap that follows. */
+  #doubted = { at: -Infinity, gapMs: 0 };
   #siteLeader: number | undefined;
   /** All of them, in reach or not. */
   #nodes: Topology["nodes"] = new Map();
@@ -169,6 +175,19 @@ export class Links {
     return 2 * links.filter((link) => link.stream?.keepalive.isStarved(now)).length > links.length;
   }
 
+  /**
+   * A call has had no service through the stream. A player has no other to try, and so looks for one.
+   * It does so ever more seldom, since no node can serve a partition that is down.
+   */
+  doubt(now: number, stream: Stream): void {
+    const { at, gapMs } = this.#doubted;
+    const isHome = this.#links.get(stream.node)!.tier < HOME_TIERS;
+    if (!this.#seat || !isHome || now - at < gapMs || !stream.isDoubtful(now)) return;
+    const longerMs = Math.min(2 * gapMs, LONGEST_DOUBT_GAP_MS);
+    this.#doubted = { at: now, gapMs: now - at < CALM_MS ? longerMs : FIRST_DOUBT_GAP_MS };
+    stream.doubt(now);
+  }
+
   /** The best usable stream that `accept` lets through, as "Choosing a node" specifies. */
   choose(
     hash: number,
@@ -181,9 +200,10 @@ export class Links {
     let fewestFlaws = Infinity;
     /** Gives whether no later link can be better. */
     const consider = (link: Link): boolean => {
-      if (!isUsable(link) || accept?.(link.stream!) === false) return false;
+      if (standingOf(link) > Standing.CutOff || accept?.(link.stream!) === false) return false;
       // Each flaw outweighs all later ones together.
       const flaws =
+        (link.stream!.isCutOff ? 16 : 0) +
         (link.node.id === leaving ? 8 : 0) +
         (link.tier >= HOME_TIERS ? 4 : 0) +
         (standingOf(link) === Standing.Slow ? 2 : 0) +
@@ -240,10 +260,14 @@ export class Links {
     const { dials, at, gapMs } = this.#seat!;
     const patienceMs = tiers.some((tier) => tier.links.some(isOpening)) ? SEAT_PATIENCE_MS : 0;
     if (now - at < Math.max(gapMs, patienceMs)) return;
+    // In its zone, a site where a node is cut off comes last.
+    const cut = this.#inReach.filter((it) => it.stream?.isCutOff).map((it) => it.node.site);
+    const distance = ({ tier, node }: Link) =>
+      tier < HOME_TIERS && !cut.includes(node.site) ? tier : tier + HOME_TIERS;
     const [first] = tiers
       .flatMap(({ links }) => (links.filter(isOpening).length < MOST_OPENING ? links : []))
       .filter((link) => !link.socket && now >= link.since)
-      .map((link) => ({ link, lot: link.tier + this.#platform.random() }))
+      .map((link) => ({ link, lot: distance(link) + this.#platform.random() }))
       .sort((a, b) => a.link.failures - b.link.failures || a.lot - b.lot);
     if (!first) return;
     const longestMs = Math.min(FIRST_RECONNECT_MS * 2 ** dials, LONGEST_DIAL_GAP_MS);

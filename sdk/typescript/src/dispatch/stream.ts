@@ -15,6 +15,10 @@ const BATCH_BYTES = 64 << 10;
 const FULL_BYTES = 256 << 10;
 /** The least time between two searches for calls that have been held for too long. */
 const SHED_GAP_MS = 20;
+/** A player doubts no node that has served a call within this time. */
+const UNSERVED_MS = 1000;
+/** For how long it then looks for another. */
+const DOUBT_MS = 3000;
 
 const NO_ADVICE: Advice = {
   callLimit: 0,
@@ -23,10 +27,11 @@ const NO_ADVICE: Advice = {
   minTimeMs: 0,
   avoid: false,
   slow: false,
+  cutOff: false,
 };
 
-/** How good a choice a node is, the best first. The first two are usable. */
-export const Standing = { Good: 0, Slow: 1, Avoided: 2, Unreachable: 3 } as const;
+/** How good a choice a node is, the best first. One that is cut off is used only for want of any other. */
+export const Standing = { Good: 0, Slow: 1, CutOff: 2, Avoided: 3, Unreachable: 4 } as const;
 export type Standing = (typeof Standing)[keyof typeof Standing];
 
 export class Stream {
@@ -45,6 +50,8 @@ export class Stream {
   #sent = 0;
   #demand = 0;
   #shedAt = -Infinity;
+  #servedAt = -Infinity;
+  #doubtedUntil: number | undefined;
 
   constructor(node: number, socket: Socket, keepalive: Keepalive, timers: Timers<Call>) {
     this.node = node;
@@ -57,7 +64,18 @@ export class Stream {
     if (this.#advice === NO_ADVICE || this.keepalive.suspicion >= Suspicion.Silent)
       return Standing.Unreachable;
     if (this.#advice.avoid) return Standing.Avoided;
+    if (this.isCutOff) return Standing.CutOff;
     return this.#advice.slow ? Standing.Slow : Standing.Good;
+  }
+
+  /** Whether the node has said so, or a player doubts it. */
+  get isCutOff(): boolean {
+    return this.#advice.cutOff || this.#doubtedUntil !== undefined;
+  }
+
+  /** Whether the node is answering, and has room. */
+  get isClear(): boolean {
+    return !this.isStalled && this.hasRoom;
   }
 
   get isStalled(): boolean {
@@ -92,6 +110,24 @@ export class Stream {
    */
   movable(now: number): Call[] {
     return this.held.filter((call) => this.#advice.avoid || this.#isInTimeFor(now, call));
+  }
+
+  onServed(now: number): void {
+    this.#servedAt = now;
+  }
+
+  /** Whether it has served nothing lately, though it is neither busy nor late. */
+  isDoubtful(now: number): boolean {
+    const isBusy = this.isInExcess || this.#advice.minTimeMs > 0 || !this.isClear;
+    return !isBusy && !this.isCutOff && now - this.#servedAt >= UNSERVED_MS;
+  }
+
+  doubt(now: number): void {
+    this.#doubtedUntil = now + DOUBT_MS;
+  }
+
+  endOldDoubt(now: number): void {
+    if (now >= (this.#doubtedUntil ?? Infinity)) this.#doubtedUntil = undefined;
   }
 
   advise(advice: Advice): void {
@@ -163,7 +199,7 @@ export class Stream {
 
   /** A call may be sent now if fewer than this many for its destination are awaited. */
   get #limit(): number {
-    if (this.standing > Standing.Slow || this.#socket.bufferedAmount >= FULL_BYTES) return 0;
+    if (this.standing > Standing.CutOff || this.#socket.bufferedAmount >= FULL_BYTES) return 0;
     if (this.#sent < this.#advice.callLimit) return Infinity;
     // Only calls that others have crowded out may pass the stream's limit.
     return Math.min(this.#advice.destinationLimit, (this.#awaited.size - this.#watches) / 2);

@@ -619,13 +619,14 @@ export interface ReplyBatch {
   minTimeMs: number;
   destinationLimit: number;
   down: number[];
+  cutOff: boolean;
   part: Uint8Array;
   lastPart: Uint8Array;
   error: Error | undefined;
 }
 
 export function readReplyBatch(from: Reader): ReplyBatch {
-  const it: ReplyBatch = { replies: [], catalogVersion: 0, avoid: false, pong: false, callLimit: 0, maxWaitMs: 0, slow: false, receiving: false, minTimeMs: 0, destinationLimit: 0, down: [], part: EMPTY, lastPart: EMPTY, error: undefined };
+  const it: ReplyBatch = { replies: [], catalogVersion: 0, avoid: false, pong: false, callLimit: 0, maxWaitMs: 0, slow: false, receiving: false, minTimeMs: 0, destinationLimit: 0, down: [], cutOff: false, part: EMPTY, lastPart: EMPTY, error: undefined };
   for (let field; (field = from.next());) {
     if (field === 1) it.replies.push(from.message(readReply));
     else if (field === 2) it.catalogVersion = from.uint();
@@ -638,6 +639,7 @@ export function readReplyBatch(from: Reader): ReplyBatch {
     else if (field === 9) it.minTimeMs = from.uint();
     else if (field === 10) it.destinationLimit = from.uint();
     else if (field === 11) from.packed(() => it.down.push(from.uint()));
+    else if (field === 16) it.cutOff = from.bool();
     else if (field === 13) it.part = from.bytes();
     else if (field === 14) it.lastPart = from.bytes();
     else if (field === 15) it.error = from.message(readError);

@@ -25,6 +25,7 @@ export interface Advice {
   minTimeMs: number;
   avoid: boolean;
   slow: boolean;
+  cutOff: boolean;
 }
 
 export interface ReplyBatch {
@@ -87,9 +88,9 @@ export class BatchReader {
 
 export function readReplyBatch(bytes: Uint8Array): ReplyBatch {
   const it = wire.readReplyBatch(new Reader(bytes));
-  const { callLimit, destinationLimit, maxWaitMs, minTimeMs, avoid, slow } = it;
+  const { callLimit, destinationLimit, maxWaitMs, minTimeMs, avoid, slow, cutOff } = it;
   const { catalogVersion, pong, receiving, down } = it;
-  const advice = { callLimit, destinationLimit, maxWaitMs, minTimeMs, avoid, slow };
+  const advice = { callLimit, destinationLimit, maxWaitMs, minTimeMs, avoid, slow, cutOff };
   const batch: ReplyBatch = {
     replies: it.replies.map(reply),
     advice,

@@ -3,10 +3,11 @@
 use std::time::Duration;
 
 use anyhow::Result;
-use edgeward_client::api::{FeedResponse, json};
+use edgeward_client::api::FeedResponse;
 use serde_json::json;
 
 use super::Run;
+use super::batches::Printer;
 use super::output::Output;
 use crate::connection::Options;
 
@@ -31,27 +32,20 @@ pub(crate) struct Args {
 
 impl Run for Args {
     async fn run(self, options: &Options, output: &mut Output) -> Result<bool> {
-        let mut feed = options.connect().await?.feed(self.keyspace, self.group).zones(self.zones);
+        let client = options.connect().await?;
+        let mut feed = client.feed(self.keyspace, self.group).zones(self.zones);
         if self.backlog {
             return show_backlogs(&feed.backlogs().await?, output).map(|()| true);
         }
         let print = async {
+            let mut printer = Printer::new(&client, self.until_idle);
             let mut left = self.count.unwrap_or(usize::MAX);
-            while left > 0 {
-                let next =
-                    tokio::time::timeout(self.until_idle.unwrap_or(Duration::MAX), feed.next());
-                let records = tokio::select! {
-                    next = next => match next {
-                        Ok(records) => records?,
-                        Err(_) => break,
-                    },
-                    _ = tokio::signal::ctrl_c() => break,
-                };
-                let lines = records.iter().map(|it| format!("{}\n", json::to_json(it)));
-                output.raw(String::from_iter(lines).as_bytes())?;
-                output.check_open()?;
+            while left > 0
+                && let Some(count) = printer.print(feed.next()).await?
+            {
+                options.footprint.add();
                 feed.ack();
-                left = left.saturating_sub(records.len());
+                left = left.saturating_sub(count);
             }
             Ok(true)
         };

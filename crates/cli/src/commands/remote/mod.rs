@@ -2,6 +2,7 @@
 
 mod accept_time;
 mod backup;
+mod batches;
 mod cluster;
 mod erase;
 mod feed;

@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use anyhow::Result;
-use edgeward_client::api::json;
 
 use super::Run;
+use super::batches::Printer;
 use super::output::Output;
 use crate::connection::Options;
 
@@ -32,25 +32,16 @@ pub(crate) struct Args {
 }
 
 impl Run for Args {
-    async fn run(self, options: &Options, output: &mut Output) -> Result<bool> {
+    async fn run(self, options: &Options, _: &mut Output) -> Result<bool> {
         let (client, mut left) = (options.connect().await?, self.count.unwrap_or(u32::MAX));
         let timers = client.timers(self.keyspace, self.queue).zones(self.zones);
         let mut timers = timers.lease(self.lease).limit(left.min(64));
         let print = async {
-            while left > 0 {
-                let next =
-                    tokio::time::timeout(self.until_idle.unwrap_or(Duration::MAX), timers.next());
-                let batch = tokio::select! {
-                    next = next => match next {
-                        Ok(batch) => batch?,
-                        Err(_) => break,
-                    },
-                    _ = tokio::signal::ctrl_c() => break,
-                };
-                let lines = batch.iter().map(|it| format!("{}\n", json::to_json(it)));
-                output.raw(String::from_iter(lines).as_bytes())?;
-                output.check_open()?;
-                left = left.saturating_sub(self.count.map_or(0, |_| batch.len() as u32));
+            let mut printer = Printer::new(&client, self.until_idle);
+            while left > 0
+                && let Some(count) = printer.print(timers.next()).await?
+            {
+                left = left.saturating_sub(self.count.map_or(0, |_| count as u32));
             }
             Ok(true)
         };

@@ -192,12 +192,12 @@ impl Run for Issue {
         let client = self.once.connect(options.connect()).await?;
         let zone = self.birth_zone.unwrap_or_else(|| client.zone());
         hint(&zone);
-        let actions = self.actions.into_iter().flat_map(|step| step.1.actions).collect();
-        let issue = client.issue(
-            self.keyspace,
-            self.lifetime,
-            Transaction { conditions: Vec::new(), actions },
-        );
+        let mut first = Transaction::new();
+        for Step(_, step) in self.actions {
+            first.conditions.extend(step.conditions);
+            first.actions.extend(step.actions);
+        }
+        let issue = client.issue(self.keyspace, self.lifetime, first);
         let issue = issue.prefix(self.prefix).birth_zone(zone);
         let issued = self.once.id().into_iter().fold(issue, |it, id| it.request_id(id)).await?;
         let (keyspace, partition) = (issued.partition.keyspace(), issued.partition.name().clone());

@@ -1,0 +1,54 @@
+//! How `edgeward feed` and `edgeward timers` end.
+
+use crate::clients::{check, run};
+use crate::support::TestCluster;
+
+/// The group `audit` has a change of 200 KB to get.
+fn with_a_backlog() -> TestCluster {
+    let cluster = TestCluster::running(1, &[]);
+    run(&cluster, 0, "edgeward keyspace alter local --feed audit");
+    run(&cluster, 0, r#"v=$(printf %0100000d 0); edgeward txn local/ada "put a $v" "put b $v""#);
+    cluster
+}
+
+#[test]
+fn ctrl_c_ends_a_feed_whose_pipe_is_full_and_the_batch_comes_again() {
+    let script = r#"
+        mkfifo "$OUT/pipe"
+        timeout --foreground -s KILL 90 edgeward feed local audit >"$OUT/pipe" &
+        exec 3<"$OUT/pipe"
+        read -r -N 1 -u 3
+        kill -INT $!
+        wait $!
+        edgeward feed local audit --count 1"#;
+    assert!(run(&with_a_backlog(), 0, script).contains(r#""partition":"ada""#));
+}
+
+#[test]
+fn a_feed_that_fails_after_it_has_acknowledged_says_that_it_has_changed_something() {
+    let script = r#"
+        edgeward feed local audit | {
+            read -r
+            edgeward keyspace alter local --no-feed audit
+        }"#;
+    run(&with_a_backlog(), 4, script);
+}
+
+#[test]
+fn a_worker_that_has_lost_every_node_does_not_end_as_idle() {
+    let cluster = TestCluster::running(1, &[]);
+    run(&cluster, 0, "edgeward txn local/ada 'enqueue mail 0s hello'");
+    let pids = cluster.nodes().iter().map(|it| format!(" {}", cluster.pid(*it).unwrap()));
+    let pids = String::from_iter(pids);
+    let script = format!(
+        "trap 'kill -CONT {pids}' EXIT
+        edgeward timers local mail --lease 1h --until-idle 10s --timeout 5s | {{ read -r; kill -STOP {pids}; }}"
+    );
+    assert!(run(&cluster, 1, &script).contains("every node in reach is down"));
+}
+
+#[test]
+fn a_new_partition_cannot_acknowledge_a_timer() {
+    let steps = [("issue local --lifetime 1h 'ack k' 'add gold 5'", 1, "no keys to test")];
+    check(&TestCluster::running(1, &[]), &steps);
+}
