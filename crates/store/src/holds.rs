@@ -232,6 +232,8 @@ impl Holds {
     }
 
     pub(crate) fn held(&self, attempt: RequestId) -> Option<&Hold> {
+        #[cfg(test)]
+        tests::SEARCHES.set(tests::SEARCHES.get() + 1);
         self.holds.iter().find(|it| it.attempt == attempt)
     }
 
@@ -416,7 +418,40 @@ impl Claim {
 
 #[cfg(test)]
 mod tests {
+    use std::cell::Cell;
+
     use super::*;
+    use crate::feed::{Terms, Update};
+    use crate::{
+        Action, Clock, Command, MemoryPages, Retention, State, TradeStep, Transaction, Version,
+        Write,
+    };
+
+    thread_local! {
+        pub(super) static SEARCHES: Cell<usize> = const { Cell::new(0) };
+    }
+
+    #[test]
+    fn a_write_beside_a_feed_searches_the_holds_no_more_often_when_they_are_many() {
+        let (mut state, pages) =
+            (State::new(Version(0), Retention::default()), &mut MemoryPages::default());
+        let terms = Terms { revision: 1, groups: vec![1], has_old_values: false };
+        let feed = Command::Feed(Update { terms, ..Update::default() });
+        state.apply(&feed.encode(), pages).unwrap();
+        let searches = Vec::from_iter((1..=100).map(|number| {
+            let actions = vec![Action::Delete { key: number.to_string().into() }];
+            let part =
+                Body::encode(&Write::Transaction(Transaction { conditions: vec![], actions }))
+                    .unwrap();
+            let decider = Party { keyspace: "local".into(), name: "shop".into() };
+            let step = TradeStep::Prepare { decider, others: Vec::new(), request: None };
+            let (id, body) = (RequestId::new(1000, number), Body::of_trade(Some(&part), step));
+            let prepare = Command::Write { id, body, clock: Clock::agreed(1000, 0) };
+            assert!(matches!(state.apply(&prepare.encode(), pages), Ok(Some(Ok(_)))));
+            SEARCHES.take()
+        }));
+        assert_eq!((state.unsettled().count(), searches[99]), (100, searches[1]));
+    }
 
     #[test]
     fn a_range_that_ends_before_it_starts_makes_no_key_readable_twice() {

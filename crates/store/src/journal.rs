@@ -22,6 +22,7 @@ pub(crate) struct Journal {
     last: Point,
     pub(crate) records: History<Point>,
     /// Who sent the parts that trades hold here, and at which version. Their commits come from nobody.
+    /// Each leaves in the write that ends its hold, so no write looks at the others' holds.
     holders: Vec<(RequestId, Vec<u8>, Version)>,
     /// Of the change that the present command is making. All are empty between commands.
     author: SmallVec<[u8; 48]>,
@@ -137,13 +138,19 @@ impl Journal {
         self.author = SmallVec::from_slice(held.unwrap_or(author));
     }
 
-    pub(crate) fn end_write(&mut self, id: RequestId, is_held: impl Fn(RequestId) -> bool) {
+    pub(crate) fn end_write(&mut self, id: RequestId, is_held: bool) {
         let author = std::mem::take(&mut self.author);
         self.found_no_keys = false;
-        self.holders.retain(|it| is_held(it.0));
-        if is_held(id) && self.holders.iter().all(|it| it.0 != id) {
+        if !is_held {
+            self.remove_holder(id);
+        } else if !self.has_holder(id) {
             self.holders.push((id, author.into_vec(), self.last.version));
         }
+    }
+
+    /// A write with another ID has ended the attempt's hold.
+    pub(crate) fn remove_holder(&mut self, attempt: RequestId) {
+        self.holders.retain(|it| it.0 != attempt);
     }
 
     /// The next record is this attempt's part.

@@ -268,6 +268,7 @@ impl Contents {
         // Neither uses the client's ID up.
         let load = if way == Way::Free { load } else { Err(Rejection::Held) };
         let mut outcome = self.write_once((id, sender), (body, load), fingerprint, clock, pager)?;
+        self.journal.iter_mut().for_each(|it| it.remove_holder(attempt));
         match &mut outcome {
             Ok(written) if self.has_decided(attempt) => {
                 written.results.push(ActionResult::Committed);
