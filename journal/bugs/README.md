@@ -140,6 +140,7 @@ Partitions that stopped serving although their disks were there.
 - [A thawed leader left writes out of a new feed](a-feed-that-a-thawed-leader-missed.md)
 - [One player's timer replaced another's](two-players-one-timer.md)
 - [A deposed leader gave out cancelled timers and erased values](what-a-deposed-leader-gave.md)
+- [A watcher was given another's refusal](a-refusal-for-another-watcher.md).
 - [A feed's batch was too large to be taken, or too small to keep up](batches-that-no-client-took.md)
 - [Due timers starved behind others](timers-that-starved.md)
 - [A prompt group got a gap for an idle group's backlog](the-wrong-group-lost.md)
@@ -175,6 +176,9 @@ Tokens that had ended, and clients that could stop a node.
 
 - [Tokens that had ended were served](ended-tokens.md): late bodies, a node that was starting, and slow clocks.
 - [A stranger ran a node out of memory](hostile-connections.md): what connections held that no budget counted.
+- [A player's reads cost it nothing, and had a server's scans refused](reads-that-cost-a-player-nothing.md).
+- [One player kept all the room for players' watches](steps-that-were-never-read.md).
+- [Scans from nearby killed the node that was asked](scans-from-nearby-killed-a-node.md).
 - [Strangers delayed those who had a token](strangers-delayed-others.md): pages of metrics, bursts of requests, and one line for all.
 - [A refused message held the thread for seconds](messages-that-held-the-thread.md): fields that were not list entries were not counted.
 - [The C# SDK sent its token in the clear](token-in-the-clear.md): every scheme but `https` meant plain text.
@@ -274,6 +278,7 @@ Calls that did not end, and watches that stopped.
 
 - [One frozen node hung the C# client](csharp-blocked-send.md): a send that spins on a socket that does not block.
 - [A deleted partition took six minutes to retire](slow-to-retire.md): after a restart of the whole cluster it kept its changes for too long.
+- [Thousands of open trades beside a feed stalled the zone](open-trades-beside-a-feed.md).
 - [A slow link was taken for a dead node](slow-links.md): a node that speaks while bytes arrive, and a client that adds no copies.
 - [Watches and mirrors stopped in silence](silent-watches.md): deadlines that a large change or a player's rate could never meet.
 - [One call's bad text ended other watches](lone-surrogates.md): a string that protobuf refuses.

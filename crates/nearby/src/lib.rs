@@ -8,9 +8,11 @@
 //!
 //! | module | holds |
 //! |---|---|
+//! | `copies` | an answer that readers share, and the time that their replies may take |
 //! | `shelf` | the answers that are kept, and how young each is |
 //! | `nearby` | the reads that wait, the questions that they share, and when to ask again |
 
+mod copies;
 mod nearby;
 mod shelf;
 

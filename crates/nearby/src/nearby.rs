@@ -5,9 +5,10 @@ use std::collections::{BTreeMap, HashMap, VecDeque};
 use edgeward_schema::{
     Address, Answer, Catalog, Client, Failure, Fate, Operation, Recent, Request, Response,
 };
-use edgeward_store::{Found, Version};
+use edgeward_store::Version;
 use edgeward_topology::NodeId;
 
+use crate::copies::{CopyTime, Shared};
 use crate::shelf::{Proof, Shelf, Subject};
 
 /// A question has no one reader's timeout, since others share it. The node's error comes before the usual 5 s are up.
@@ -27,6 +28,7 @@ const BUSY_QUESTIONS: usize = 4096;
 /// The driver bounds the reads that wait, and gives up on each at its own timeout.
 pub struct Nearby<W> {
     shelf: Shelf,
+    copy_time: CopyTime,
     /// By rising numbers.
     questions: BTreeMap<u64, Question<W>>,
     /// The latest of those that go to a leader, for each subject.
@@ -92,6 +94,7 @@ impl<W> Nearby<W> {
     pub fn new(most_bytes: usize) -> Self {
         Self {
             shelf: Shelf::new(most_bytes),
+            copy_time: CopyTime::default(),
             questions: BTreeMap::new(),
             latest: HashMap::new(),
             reminders: BTreeMap::new(),
@@ -112,10 +115,12 @@ impl<W> Nearby<W> {
         if !at.may_keep(&address) {
             return self.ask_leader(subject, address, reader, at);
         }
-        if let Some(kept) = self.shelf.read(&subject, at.now_us) {
+        // A read buys no renewals of a version that it would not take.
+        if let Some(kept) = self.shelf.read(&subject, at.now_us)
+            && kept.answer.found.version >= at_least
+        {
             let age_ms = reader.age_ms(kept.as_of_us);
-            let is_enough = reader.allows(age_ms) && kept.found.version >= at_least;
-            let found = is_enough.then(|| kept.found.clone());
+            let answer = reader.allows(age_ms).then(|| kept.answer.clone());
             let warmth = &mut kept.warmth;
             // The strictest reader sets the pace, until the next renewal.
             let is_paced = warmth.renewals_left == RENEWALS;
@@ -126,8 +131,8 @@ impl<W> Nearby<W> {
             if !is_planned {
                 self.plan_renewal(&subject);
             }
-            if let Some(found) = found {
-                return self.answer(reader, found, age_ms);
+            if let Some(answer) = answer {
+                return self.answer_again(reader, &answer, age_ms, at);
             }
         }
         let proof = self.shelf.proof(subject.0).filter(|it| it.is_led_here);
@@ -165,6 +170,7 @@ impl<W> Nearby<W> {
             }
             _ => {}
         }
+        let (mut shared, mut read_bytes) = (None, None);
         for reader in readers {
             let is_later = number >= reader.first_later;
             match (&response.result, source) {
@@ -176,10 +182,18 @@ impl<W> Nearby<W> {
                             as_of_us.map_or(Recent::UNKNOWN_AGE, |it| reader.age_ms(it))
                         }
                     };
-                    self.answer(reader, found.clone(), age_ms);
+                    match &shared {
+                        Some(answer) => self.answer_again(reader, answer, age_ms, at),
+                        None => {
+                            self.answer(reader, shared.insert(Shared::new(found.clone())), age_ms);
+                        }
+                    }
                 }
                 (Ok(Answer::Found(found)), Source::Leader { .. }) if is_later => {
-                    let refusal = Response::of(Err(Failure::NoSuchVersion(found.version.0)));
+                    let read_bytes =
+                        *read_bytes.get_or_insert_with(|| found.finding.item_bytes() as u32);
+                    let refusal =
+                        Response::of(Err(Failure::NoSuchVersion(found.version.0, read_bytes)));
                     self.outputs.push_back(Output::Answer(reader.who, refusal));
                 }
                 // A refusal states no age, so it must not be from before the read.
@@ -283,9 +297,16 @@ impl<W> Nearby<W> {
         self.next_number - 1
     }
 
+    fn answer_again(&mut self, reader: Reader<W>, answer: &Shared, age_ms: u32, at: Setting) {
+        if self.copy_time.take(answer, at.now_us) {
+            return self.answer(reader, answer, age_ms);
+        }
+        self.outputs.push_back(Output::Answer(reader.who, Response::of(Err(Failure::Overloaded))));
+    }
+
     /// It names no leader, or the SDKs would take all of a zone's readers there.
-    fn answer(&mut self, reader: Reader<W>, found: Found, age_ms: u32) {
-        let response = Response::of(Ok(Answer::Recent(Box::new(found), age_ms)));
+    fn answer(&mut self, reader: Reader<W>, answer: &Shared, age_ms: u32) {
+        let response = Response::of(Ok(Answer::Recent(answer.found.clone(), age_ms)));
         self.outputs.push_back(Output::Answer(reader.who, response));
     }
 }

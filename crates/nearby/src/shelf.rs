@@ -8,6 +8,8 @@ use edgeward_schema::Address;
 use edgeward_store::{Finding, Found, Item, Read, Version};
 use lru::LruCache;
 
+use crate::copies::Shared;
+
 /// An answer that nobody reads is kept for so long. A zone that is cut off has no others.
 const KEPT_US: u64 = 3_600_000_000;
 /// What an answer takes besides its names, keys and values, with its reminder and its partition's proof.
@@ -27,7 +29,7 @@ pub(crate) struct Proof {
 
 pub(crate) struct Kept {
     pub(crate) address: Address,
-    pub(crate) found: Found,
+    pub(crate) answer: Shared,
     /// It has every write that was acknowledged before then.
     pub(crate) as_of_us: u64,
     pub(crate) warmth: Warmth,
@@ -105,6 +107,7 @@ impl Shelf {
         now_us: u64,
     ) {
         let (copy, bytes) = detached(found);
+        let copy = Shared::new(copy);
         let bytes = ENTRY_BYTES + bytes + 2 * subject.1.key_bytes() + address.name().len();
         // One answer must not push most others out.
         if bytes > self.most_bytes / 4 {
@@ -114,7 +117,7 @@ impl Shelf {
             Some(kept) => kept,
             None => self.answers.get_or_insert_mut(subject.clone(), || Kept {
                 address: address.clone(),
-                found: copy.clone(),
+                answer: copy.clone(),
                 as_of_us,
                 warmth: Warmth::default(),
                 is_timeless: false,
@@ -123,9 +126,9 @@ impl Shelf {
             }),
         };
         kept.as_of_us = kept.as_of_us.max(as_of_us);
-        if kept.found.version <= copy.version {
+        if kept.answer.found.version <= copy.found.version {
             self.bytes = self.bytes + bytes - kept.bytes;
-            (kept.is_timeless, kept.found, kept.bytes) = (is_timeless(&copy), copy, bytes);
+            (kept.is_timeless, kept.answer, kept.bytes) = (is_timeless(&copy.found), copy, bytes);
         }
         self.trim(now_us);
     }
@@ -148,7 +151,8 @@ impl Shelf {
 
 impl Kept {
     fn proven_by(&mut self, proof: Option<Proof>) -> &mut Self {
-        if let Some(proof) = proof.filter(|it| it.version <= self.found.version && self.is_timeless)
+        if let Some(proof) =
+            proof.filter(|it| it.version <= self.answer.found.version && self.is_timeless)
         {
             self.as_of_us = self.as_of_us.max(proof.asked_us);
         }

@@ -25,6 +25,7 @@ struct Script {
     is_serving: bool,
     /// Of every key that is found.
     expires_at_ms: Option<u64>,
+    value_bytes: usize,
     /// The questions that are unanswered, the oldest first.
     asked: Vec<u64>,
 }
@@ -39,6 +40,7 @@ impl Script {
             now_ms: 0,
             is_serving: true,
             expires_at_ms: None,
+            value_bytes: 1,
             asked: vec![],
         }
     }
@@ -82,7 +84,7 @@ impl Script {
         let found = |version| {
             let item = Item {
                 key: "a".into(),
-                value: "v".into(),
+                value: vec![0; self.value_bytes].into(),
                 version,
                 expires_at_ms: self.expires_at_ms,
             };
@@ -174,7 +176,7 @@ fn only_a_later_question_shows_that_a_version_does_not_exist() {
     script.read("a", Some(1000), 0);
     assert_eq!(script.read("a", Some(1000), 6), []);
     assert_eq!(script.respond(0, Ok(5), FAR), [Answered(5, 0), AskedLeader]);
-    assert_eq!(script.respond(0, Ok(5), FAR), [Failed(Failure::NoSuchVersion(5))]);
+    assert_eq!(script.respond(0, Ok(5), FAR), [Failed(Failure::NoSuchVersion(5, 14))]);
 }
 
 #[test]
@@ -239,4 +241,29 @@ fn answers_leave_when_the_room_is_needed_or_after_an_hour() {
     assert_eq!(script.nearby.next_due_us(), Some(3_600_000_000));
     script.wait_until(3_600_000);
     assert_eq!(script.read("63", Some(u32::MAX), 0), [AskedLeader]);
+}
+
+#[test]
+fn copies_of_a_large_answer_are_refused_beyond_their_time_and_small_ones_never() {
+    for (value_bytes, served) in [(1_000_000, 200..210), (1000, 1000..1001)] {
+        let mut script = Script { nearby: Nearby::new(64 << 20), value_bytes, ..Script::new() };
+        let ask = |script: &mut Script| {
+            Vec::from_iter((0..1000).flat_map(|_| script.read("a", Some(5000), 0)))
+        };
+        assert_eq!(ask(&mut script), [AskedLeader]);
+        let waited = script.respond(0, Ok(5), FAR);
+        script.now_ms = 1000;
+        for seen in [waited, ask(&mut script)] {
+            let refused = seen.iter().filter(|it| **it == Failed(Failure::Overloaded)).count();
+            assert!(seen.len() == 1000 && served.contains(&(1000 - refused)), "{refused}");
+        }
+    }
+}
+
+#[test]
+fn a_read_of_a_version_that_does_not_exist_buys_no_renewal() {
+    let mut script = Script::warm(FAR);
+    assert_eq!(script.read("a", Some(1000), 6), [AskedLeader]);
+    assert_eq!(script.respond(0, Ok(5), FAR), [Failed(Failure::NoSuchVersion(5, 14))]);
+    assert_eq!(script.wait_until(2000), []);
 }

@@ -271,8 +271,8 @@ pub enum Answer {
     ExportedChanges(Box<ExportedChanges>),
     /// To `Feed`.
     Fed(Box<Batch>),
-    /// To `Recent`, with its age in milliseconds. It is never sent to a peer.
-    Recent(Box<Found>, u32),
+    /// To `Recent`, with its age in milliseconds. Its readers share it, and it is never sent to a peer.
+    Recent(Arc<Found>, u32),
 }
 
 /// A stretch of changes for a backup.
@@ -517,9 +517,9 @@ pub enum Failure {
          maxes there conditions and puts"
     )]
     ResultsAbroad(String),
-    /// It is never sent to a peer.
+    /// With the version, and the bytes that were read to learn it. It is never sent to a peer.
     #[error("at_least is above the partition's version, which is {0}: is it another partition's?")]
-    NoSuchVersion(u64),
+    NoSuchVersion(u64, u32),
     /// It is sent to a peer only from level 4 on.
     #[error("other trades held its keys for as long as it could wait")]
     Contended,
@@ -568,7 +568,7 @@ impl Failure {
             | Self::NoTradesYet
             | Self::NoVersionsYet
             | Self::ResultsAbroad(_)
-            | Self::NoSuchVersion(_)
+            | Self::NoSuchVersion(..)
             | Self::BadDecider
             | Self::NeedsLevelFour
             | Self::Rejected(_) => Fate::Refused,

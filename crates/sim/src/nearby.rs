@@ -90,7 +90,7 @@ pub(crate) fn claim(
             (found, *age_ms)
         }
         // Clients ask only for versions that they have seen.
-        Ok(_) | Err(Failure::NoSuchVersion(_)) => {
+        Ok(_) | Err(Failure::NoSuchVersion(..)) => {
             let why =
                 format!("{read:?} within {max_age_ms:?} ms, from {at_least:?} gave {result:?}");
             return Err(Violation::WrongAnswer(why));

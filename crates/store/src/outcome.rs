@@ -181,6 +181,22 @@ pub enum Finding {
     Count(u64),
 }
 
+impl Finding {
+    /// The keys that it shows.
+    pub fn items(&self) -> &[Item] {
+        match self {
+            Self::Item(item) => item.as_slice(),
+            Self::Items { items, .. } => items,
+            Self::Outcome(_) | Self::Count(_) => &[],
+        }
+    }
+
+    /// About what those take in a reply.
+    pub fn item_bytes(&self) -> usize {
+        self.items().iter().map(|it| it.key.len() + it.value.len() + 12).sum()
+    }
+}
+
 /// Everything that one version changed.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Change {

@@ -11,8 +11,7 @@ use edgeward_cluster::{View, ms};
 use edgeward_schema::{Answer, Descriptor, Operation};
 use edgeward_store::limits::MAX_STEPS;
 use edgeward_store::{
-    Body, Clock, Command, Condition, Finding, Item, Level, RequestId, State, Test, Transaction,
-    Write,
+    Body, Clock, Command, Condition, Item, Level, RequestId, State, Test, Transaction, Write,
 };
 
 use super::generation::{ASK_AGAIN_AFTER, Generation};
@@ -155,7 +154,7 @@ impl Expiry {
     ) -> bool {
         let (view, Some(request)) = (env.view(), env.shard().request(key)) else { return false };
         let (read, items) = match (&request.operation, answer) {
-            (Operation::Read(read), Answer::Found(found)) => (Some(read), items_of(&found.finding)),
+            (Operation::Read(read), Answer::Found(found)) => (Some(read), found.finding.items()),
             (_, Answer::Exported(it)) => (None, &it.page.items[..]),
             _ => return false,
         };
@@ -272,14 +271,6 @@ pub(super) fn stamp(clock: Clock, view: View) -> Clock {
 #[inline]
 pub(super) fn time_for_results_ms(view: View) -> u64 {
     view.time().vouched_ms(view.now()).or_else(|| view.time().reached_ms(view.now())).unwrap_or(0)
-}
-
-pub(crate) fn items_of(finding: &Finding) -> &[Item] {
-    match finding {
-        Finding::Item(item) => item.as_slice(),
-        Finding::Items { items, .. } => items,
-        Finding::Outcome(_) | Finding::Count(_) => &[],
-    }
 }
 
 /// A command that changes nothing by itself, and names those of `items` that are due.

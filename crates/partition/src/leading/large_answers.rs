@@ -37,7 +37,14 @@ impl LargeAnswers {
     }
 
     pub(super) fn note(&mut self, answer: &Answer, env: &mut Env) {
-        let nanos = cost_nanos(answer);
+        self.spend(cost_nanos(answer), env);
+    }
+
+    pub(super) fn note_found(&mut self, found: &Found, env: &mut Env) {
+        self.spend(found_nanos(found), env);
+    }
+
+    fn spend(&mut self, nanos: usize, env: &mut Env) {
         self.last_was_large = nanos >= SMALL_NANOS && self.add(nanos, env.now()) >= LARGE_NANOS;
         if self.last_was_large {
             env.spend_answer_time(Duration::from_micros(nanos as u64 / 1000));
@@ -54,9 +61,24 @@ impl LargeAnswers {
     }
 }
 
+fn cost(bytes: usize) -> usize {
+    NANOS_PER_ITEM + bytes * NANOS_PER_BYTE
+}
+
+fn item(item: &Item) -> usize {
+    cost(item.key.len() + item.value.len())
+}
+
+fn found_nanos(found: &Found) -> usize {
+    match &found.finding {
+        Finding::Outcome(outcome) => {
+            cost(postcard::experimental::serialized_size(outcome).unwrap_or_default())
+        }
+        finding => finding.items().iter().map(item).sum(),
+    }
+}
+
 fn cost_nanos(answer: &Answer) -> usize {
-    let cost = |bytes: usize| NANOS_PER_ITEM + bytes * NANOS_PER_BYTE;
-    let item = |item: &Item| cost(item.key.len() + item.value.len());
     let edit = |edit: &Edit| match edit {
         Edit::Put { key, value, .. } => cost(key.len() + value.len()),
         Edit::Deleted { key, .. } => cost(key.len()),
@@ -68,14 +90,7 @@ fn cost_nanos(answer: &Answer) -> usize {
         | Edit::Provisional { .. } => cost(0),
     };
     match answer {
-        Answer::Found(Found { finding, .. }) => match finding {
-            Finding::Item(found) => found.iter().map(item).sum(),
-            Finding::Items { items, .. } => items.iter().map(item).sum(),
-            Finding::Count(_) => 0,
-            Finding::Outcome(outcome) => {
-                cost(postcard::experimental::serialized_size(outcome).unwrap_or_default())
-            }
-        },
+        Answer::Found(found) => found_nanos(found),
         Answer::Exported(exported) => exported.page.items.iter().map(item).sum(),
         Answer::Changes(told) => told.changes.iter().flat_map(|it| &it.edits).map(edit).sum(),
         Answer::ExportedChanges(it) => {

@@ -6,6 +6,7 @@ mod fences;
 mod group;
 mod host;
 mod leading;
+mod own_state;
 mod parked;
 mod pre_vote;
 mod snapshots;

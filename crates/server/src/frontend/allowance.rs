@@ -154,7 +154,7 @@ impl Allowance {
         if wait_us == 0 { Ok(()) } else { Err(Error { retry_after_ms, ..self.refusal() }) }
     }
 
-    /// Charges for a reply, whose size is known only once the work is done.
+    /// Charges for work whose size is known only once it is done.
     pub(super) fn charge_bytes(&self, bytes: usize, now_us: u64) {
         self.account.served.charge(bytes / UNIT_BYTES * UNIT_BYTES, self.rate, now_us);
     }
@@ -191,6 +191,11 @@ impl Allowance {
     /// Lives for as long as the request may hold any of the account, as its unread reply does.
     pub(super) fn spending(&self) -> Weak<()> {
         Arc::downgrade(&self.spending)
+    }
+
+    /// The same account, for a charge that may come after the request has ended.
+    pub(super) fn apart(&self) -> Self {
+        Self { spending: Arc::default(), ..self.clone() }
     }
 
     /// Whether the player has over half of its connections open.

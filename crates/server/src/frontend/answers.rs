@@ -1,5 +1,7 @@
 //! Turns the node's responses into the API's.
 
+use std::sync::Arc;
+
 use edgeward_api::reply::Response as Reply;
 use edgeward_api::{self as api, Error, Fate, Reason};
 use edgeward_node::{self as node, Answer, Failure, Operation, Response};
@@ -33,7 +35,7 @@ pub(super) fn reply(asked: Asked, response: Response, topology: &Topology) -> Re
     match response.result {
         Ok(Answer::Written(it)) => Reply::Write(written(it, leader)),
         Ok(Answer::Found(it)) => found(it, leader, None),
-        Ok(Answer::Recent(it, age_ms)) => found(*it, leader, Some(age_ms)),
+        Ok(Answer::Recent(it, age_ms)) => found(Arc::unwrap_or_clone(it), leader, Some(age_ms)),
         Ok(Answer::Changes(it)) => {
             let changes = it.changes.into_iter().map(change).collect();
             Reply::Watch(api::WatchResponse { through: it.through.0, leader, changes })
@@ -49,6 +51,16 @@ pub(super) fn reply(asked: Asked, response: Response, topology: &Topology) -> Re
             unreachable!("no call asks for these")
         }
         Err(it) => Reply::Error(Error { leader, ..error(asked, &it) }),
+    }
+}
+
+/// What a reply takes until it is encoded, besides its bytes. For small keys that is most of it.
+pub(super) fn overhead(reply: &Reply) -> usize {
+    let of_change = |it: &api::Change| size_of_val(it) + size_of_val(&it.edits[..]);
+    match reply {
+        Reply::Scan(it) => size_of_val(&it.items[..]),
+        Reply::Watch(it) => it.changes.iter().map(of_change).sum(),
+        _ => 0,
     }
 }
 
@@ -125,7 +137,7 @@ fn reason(failure: &Failure) -> Reason {
         Failure::Finished => Reason::Finished,
         Failure::NoSuchSite(_) => Reason::NoSuchSite,
         Failure::CannotPlace(_) | Failure::ResultsAbroad(_) => Reason::CannotPlace,
-        Failure::NoSuchVersion(_) | Failure::BadDecider => Reason::Malformed,
+        Failure::NoSuchVersion(..) | Failure::BadDecider => Reason::Malformed,
         Failure::Contended => Reason::Contended,
         Failure::Overtaken => Reason::Overtaken,
         Failure::Pinned(_) => Reason::Pinned,

@@ -24,7 +24,7 @@ use super::connection::Connection;
 use super::denials::Denials;
 use super::issuing::{self, Terms};
 use super::keyspaces::{Keyspaces, check_id};
-use super::player::{Cost, Piece, Player};
+use super::player::{self, Cost, Piece, Player};
 use super::quota::{Pool, Room};
 use super::subscriptions::Subscriptions;
 use super::token::Token;
@@ -293,7 +293,7 @@ impl Caller {
         let now_ms = || edition::time_for_id(published_ms, self.handle.unix_ms());
         let operation = requests::operation(call::Request::Trade(call), now_ms)?;
         if let (Some(_), Operation::Trade(trade)) = (self.player(), &operation) {
-            super::player::check_id(trade.id, &self.handle)?;
+            player::check_id(trade.id, &self.handle)?;
         }
         let (asked, mut request) =
             (Asked::of(&operation), Request { operation, ..parts[0].clone() });
@@ -362,6 +362,18 @@ impl Caller {
 
     /// Passes one admitted request to the node. A stream must use this if it [`Admitted::issues`].
     pub(super) async fn send(&self, admitted: &Admitted, request: Request) -> (Response, Trace) {
+        if let Some(allowance) = self.allowance().filter(|_| !admitted.changes_things()) {
+            // In a task of its own, since a player that hangs up must pay as well.
+            let (allowance, handle, client) =
+                (allowance.apart(), self.handle.clone(), self.client());
+            let reading = tokio::spawn(async move {
+                let answer = handle.call_traced(client, request).await;
+                player::charge_reading(&allowance, &answer.0);
+                answer
+            });
+            let lost = |_| (Response::of(Err(Failure::TimedOut)), Trace::default());
+            return reading.await.unwrap_or_else(lost);
+        }
         let Some(issued) = &admitted.issued else {
             return self.handle.call_traced(self.client(), request).await;
         };
@@ -436,11 +448,11 @@ impl Caller {
             reply = issuing::reply(name, reply);
         }
         match (self.allowance(), &reply) {
-            (Some(it), reply::Response::Watch(_)) => {
-                _ = it.charge_push(reply.encoded_len(), now_us());
-            }
+            // These were charged for as they were read.
+            (None, _)
+            | (_, reply::Response::Get(_) | reply::Response::Scan(_) | reply::Response::Watch(_)) =>
+                {}
             (Some(it), _) => it.charge_bytes(reply.encoded_len(), now_us()),
-            (None, _) => {}
         }
         reply
     }

@@ -3,8 +3,10 @@
 //! A subscription takes ordinary steps, one at a time, and only when one of its watchers has had all
 //! that it holds. Each change is encoded once, as it arrives. The node and the leader see nothing of
 //! the watchers, however many they are. [`Recent`] says why they are given the right changes.
+//! A failure is told only to those who had joined before its step began. The others take another step.
 
 use std::collections::HashMap;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, Weak};
 use std::task::{Context, Poll, Waker};
 use std::time::Duration;
@@ -41,6 +43,8 @@ type Key = (PartitionId, Bytes, bool);
 pub(super) struct Subscriptions {
     handle: NodeHandle,
     most_bytes: usize,
+    /// How many steps have begun, which numbers the next.
+    steps: AtomicU64,
     table: Mutex<Table>,
 }
 
@@ -55,7 +59,14 @@ struct Table {
     sink: Option<ReplySink>,
 }
 
-pub(super) struct Subscription {
+/// One watcher's place in a subscription.
+pub(super) struct Seat {
+    subscription: Arc<Subscription>,
+    /// The steps from this number on began after it had arrived.
+    first_later: u64,
+}
+
+struct Subscription {
     key: Key,
     state: Mutex<State>,
 }
@@ -66,6 +77,8 @@ struct State {
     answered_us: Option<u64>,
     leaders: Leaders,
     is_stepping: bool,
+    /// The number of its last step.
+    step: u64,
     waiting: Vec<Waker>,
     /// Why it has left the table. With no failure, its watchers only need to step again.
     end: Option<Option<Box<Response>>>,
@@ -94,36 +107,41 @@ pub(super) enum News {
 
 impl Subscriptions {
     pub(super) fn new(handle: NodeHandle, most_bytes: usize) -> Arc<Self> {
-        Arc::new(Self { handle, most_bytes, table: Mutex::default() })
+        Arc::new(Self { handle, most_bytes, steps: AtomicU64::new(0), table: Mutex::default() })
     }
 
-    /// The one that can serve a step, and the step's version. With `None` the step must go to the node.
-    pub(super) fn join(
-        &self,
-        request: &Request,
-        arrival: Arrival,
-    ) -> Option<(Arc<Subscription>, u64)> {
+    /// A seat in the one that can serve a step, and the step's version. With `None` the step must go to the node.
+    pub(super) fn join(&self, request: &Request, arrival: Arrival) -> Option<(Seat, u64)> {
         let Operation::Changes { after, prefix } = &request.operation else { return None };
-        let mut table = self.table();
-        if *after == Operation::FROM_NOW || table.bytes > self.most_bytes {
+        if *after == Operation::FROM_NOW {
             return None;
         }
         let key = (request.address.id(), prefix.clone(), request.origin == NodeId::NOBODY);
-        let new = |key: &Key| Subscription::new(key.clone(), after.0);
+        let first_later = self.steps.load(Ordering::SeqCst);
+        Some((Seat { subscription: self.covering(key, after.0, arrival)?, first_later }, after.0))
+    }
+
+    fn covering(&self, key: Key, after: u64, arrival: Arrival) -> Option<Arc<Subscription>> {
+        let mut table = self.table();
+        if table.bytes > self.most_bytes {
+            return None;
+        }
+        let new = |key: &Key| Subscription::new(key.clone(), after);
         let subscription = table.by_key.entry(key).or_insert_with_key(new);
-        let is_covered = subscription.state().after(after.0, arrival, usize::MAX).is_some();
-        is_covered.then(|| (subscription.clone(), after.0))
+        let is_covered = subscription.state().after(after, arrival, usize::MAX).is_some();
+        is_covered.then(|| subscription.clone())
     }
 
     /// What follows `after`. With `wants_mark` it waits for no change, if the subscription is current.
     /// A watcher that must wait lends its request for the subscription's next step.
     pub(super) fn poll(
         self: &Arc<Self>,
-        subscription: &Arc<Subscription>,
-        (after, arrival, most_bytes, wants_mark): (u64, Arrival, usize, bool),
+        seat: &mut Seat,
+        wanted @ (after, arrival, most_bytes, wants_mark): (u64, Arrival, usize, bool),
         (client, request): (Client, &Request),
         cx: &Context<'_>,
     ) -> Poll<News> {
+        let subscription = &seat.subscription;
         let mut state = subscription.state();
         let Some(stretch) = state.after(after, arrival, most_bytes) else {
             return Poll::Ready(News::Over);
@@ -131,12 +149,21 @@ impl Subscriptions {
         let is_current = || state.answered_us.is_some_and(|it| now_us() < it + CURRENT_US);
         match &state.end {
             _ if !stretch.changes.is_empty() => {}
+            Some(Some(_)) if state.step < seat.first_later => {
+                drop(state);
+                let Some(next) = self.covering(subscription.key.clone(), after, arrival) else {
+                    return Poll::Ready(News::Over);
+                };
+                seat.subscription = next;
+                return self.poll(seat, wanted, (client, request), cx);
+            }
             Some(Some(failure)) => return Poll::Ready(News::Failed((**failure).clone())),
             Some(None) => return Poll::Ready(News::Over),
             None if wants_mark && is_current() => {}
             None => {
                 state.waiting.push(cx.waker().clone());
                 if !std::mem::replace(&mut state.is_stepping, true) {
+                    state.step = self.steps.fetch_add(1, Ordering::SeqCst);
                     // The first watcher's mark waits for the first answer.
                     let timeout_ms =
                         state.answered_us.map_or(request.timeout_ms, |_| STEP_TIMEOUT_MS);
@@ -222,11 +249,19 @@ impl Subscriptions {
     }
 }
 
+impl Seat {
+    /// The size of the changes that wait for it.
+    pub(super) fn waiting_bytes(&self, after: u64) -> usize {
+        self.subscription.state().recent.after(after, usize::MAX).map_or(0, |it| it.bytes)
+    }
+}
+
 impl Subscription {
     fn new(key: Key, after: u64) -> Arc<Self> {
         let (recent, waiting) = (Recent::new(after), Vec::new());
-        let (answered_us, leaders, is_stepping, end) = Default::default();
-        let state = Mutex::new(State { recent, answered_us, leaders, is_stepping, waiting, end });
+        let (answered_us, leaders, is_stepping, step, end) = Default::default();
+        let state =
+            Mutex::new(State { recent, answered_us, leaders, is_stepping, step, waiting, end });
         Arc::new(Self { key, state })
     }
 
@@ -293,12 +328,12 @@ mod tests {
             Self(Subscriptions::new(handle, most_bytes), port)
         }
 
-        fn told(&self, subscription: &Arc<Subscription>, after: u64, wants_mark: bool) -> String {
+        fn told(&self, seat: &mut Seat, after: u64, wants_mark: bool) -> String {
             let (cx, wanted) = (
                 Context::from_waker(Waker::noop()),
                 (after, Arrival::default(), usize::MAX, wants_mark),
             );
-            match self.0.poll(subscription, wanted, (Client::LOCAL, &step(after)), &cx) {
+            match self.0.poll(seat, wanted, (Client::LOCAL, &step(after)), &cx) {
                 Poll::Ready(News::Changes(it, _)) => {
                     format!("{} to {}", it.changes.len(), it.through)
                 }
@@ -328,30 +363,46 @@ mod tests {
     #[tokio::test]
     async fn a_crowd_shares_one_step_and_gets_no_mark_from_a_node_that_hears_nothing() {
         let mut bench = Bench::new(1 << 20);
-        let crowd =
+        let mut crowd =
             Vec::from_iter((0..100).map(|_| bench.0.join(&step(7), Arrival::default()).unwrap().0));
-        assert!(crowd.iter().all(|it| bench.told(it, 7, true) == "nothing"));
+        assert!(crowd.iter_mut().all(|it| bench.told(it, 7, true) == "nothing"));
         bench.answer(7, false);
-        assert!(crowd.iter().all(|it| bench.told(it, 7, false) == "1 to 8"));
+        assert!(crowd.iter_mut().all(|it| bench.told(it, 7, false) == "1 to 8"));
         assert_eq!(
             [6, 7, 8, 9].map(|it| bench.0.join(&step(it), Arrival::default()).is_some()),
             [false, true, true, false]
         );
-        assert_eq!([true, false].map(|it| bench.told(&crowd[0], 8, it)), ["0 to 8", "nothing"]);
+        assert_eq!([true, false].map(|it| bench.told(&mut crowd[0], 8, it)), ["0 to 8", "nothing"]);
         bench.answer(8, true);
-        assert_eq!([7, 8].map(|it| bench.told(&crowd[0], it, true)), ["over", "failed"]);
+        assert_eq!([7, 8].map(|it| bench.told(&mut crowd[0], it, true)), ["over", "failed"]);
         assert!(bench.0.join(&step(6), Arrival::default()).is_some() && bench.0.table().bytes == 0);
+    }
+
+    #[tokio::test]
+    async fn a_failure_is_not_told_to_those_who_joined_after_its_step_began() {
+        for (fails_again, told) in [(false, "1 to 8"), (true, "failed")] {
+            let mut bench = Bench::new(1 << 20);
+            let join = |bench: &Bench| bench.0.join(&step(7), Arrival::default()).unwrap().0;
+            let mut early = join(&bench);
+            assert_eq!(bench.told(&mut early, 7, false), "nothing");
+            let mut late = [join(&bench), join(&bench)];
+            bench.answer(7, true);
+            assert_eq!(bench.told(&mut early, 7, false), "failed");
+            assert!(late.iter_mut().all(|it| bench.told(it, 7, false) == "nothing"));
+            bench.answer(7, fails_again);
+            assert!(late.iter_mut().all(|it| bench.told(it, 7, false) == told));
+        }
     }
 
     #[tokio::test]
     async fn beyond_its_memory_it_sends_watchers_to_the_leader() {
         let mut bench = Bench::new(1);
-        let subscription = bench.0.join(&step(7), Arrival::default()).unwrap().0;
+        let mut seat = bench.0.join(&step(7), Arrival::default()).unwrap().0;
         for after in [7, 8] {
-            assert_eq!(bench.told(&subscription, after, false), "nothing");
+            assert_eq!(bench.told(&mut seat, after, false), "nothing");
             bench.answer(after, false);
             assert_eq!(bench.0.join(&step(8), Arrival::default()).is_some(), after == 8);
         }
-        assert_eq!(bench.told(&subscription, 8, false), "over");
+        assert_eq!(bench.told(&mut seat, 8, false), "over");
     }
 }

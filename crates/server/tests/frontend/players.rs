@@ -293,3 +293,27 @@ async fn a_range_delete_cannot_reach_transfer_records() {
         assert_forbidden(ada.transact(Transaction::new().delete_prefix(prefix)).await);
     }
 }
+
+#[tokio::test]
+async fn a_player_that_hangs_up_pays_for_what_was_read() {
+    let server = Server::start().await;
+    let rules = [
+        json!({ "access": "read", "keyspaces": ["local"], "partitions": ["p"], "key_prefixes": [""] }),
+    ];
+    let eve = sign(&KEY, "eve", &json!({ "rules": rules, "rate": 2 }));
+    server.client().await.partition("local", "p").put("map", vec![0; 900_000]).await.unwrap();
+    server.stalled.send_replace(true);
+    let mut pipe = server.pipe();
+    let get = format!(
+        "GET /v1/kv/local/p/map HTTP/1.1\r\nhost: node\r\nauthorization: Bearer {eve}\r\n\r\n"
+    );
+    tokio::io::AsyncWriteExt::write_all(&mut pipe, get.as_bytes()).await.unwrap();
+    server.until_submitted().await;
+    // The node closes its side once it has dropped the request.
+    tokio::io::AsyncWriteExt::shutdown(&mut pipe).await.unwrap();
+    tokio::io::AsyncReadExt::read_to_end(&mut pipe, &mut Vec::new()).await.unwrap();
+    server.stalled.send_replace(false);
+    assert_eq!(server.http("GET", "/v1/kv/local/other", "").await.0, 200);
+    let refusal = error_of(server.send("GET", "/v1/kv/local/p/none", &eve, "").await).await;
+    assert!(refusal.is_some_and(|it| it.retry_after_ms > 100_000));
+}

@@ -1,11 +1,13 @@
 //! Watches that are pushed their changes: their credit, their tokens, their rates, and sets of them.
 
+use std::time::Duration;
+
 use edgeward_api::call::Request;
 use edgeward_api::reply::Response;
-use edgeward_api::{Access, Reason, Reply, RevokeTokenRequest, WatchRequest};
+use edgeward_api::{Access, PutRequest, Reason, Reply, RevokeTokenRequest, WatchRequest};
 use serde_json::json;
 
-use crate::stream::{connect, get, open, read};
+use crate::stream::{PATIENCE, connect, get, open, read};
 use crate::support::{KEY, Server, sign, token};
 
 fn step(after: u64, credit: u32) -> Vec<Request> {
@@ -104,4 +106,33 @@ async fn a_large_reply_shares_its_batch_with_no_pushed_change() {
     for _ in 0..6 {
         assert_eq!(read(&mut stream, 1).await.unwrap().len(), 1);
     }
+}
+
+#[tokio::test]
+async fn steps_that_are_not_read_give_their_room_back() {
+    let server = Server::start().await;
+    let (client, channel) = (server.client().await, connect(&server).await);
+    let (watched, last) = (client.partition("local", "p"), client.partition("local", "last"));
+    watched.changes("".into(), None).await.unwrap();
+    watched.put("map", vec![0; 200_000]).await.unwrap();
+    // More than a connection has room for, and then a put that shows that all have been taken.
+    let mut calls = vec![step(0, 2).remove(0); 33_000];
+    let (keyspace, partition, key) = ("local".into(), "last".into(), "k".into());
+    calls.push(Request::Put(PutRequest { keyspace, partition, key, ..Default::default() }));
+    let _unread = open(channel.clone(), &server.token, calls).await;
+    while last.get("k").await.unwrap().item.is_none() {}
+
+    let (keyspace, partition, after) = ("local".into(), "last".into(), Some(100));
+    let probe = Request::Watch(WatchRequest { keyspace, partition, after, ..Default::default() });
+    let has_room = async || {
+        let mut stream = open(channel.clone(), &server.token, vec![probe.clone(); 1000]).await;
+        let replies = read(&mut stream, 1000).await.unwrap();
+        replies.iter().all(|it| matches!(it.response, Some(Response::Watch(_))))
+    };
+    let until_room = async {
+        while !has_room().await {
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+    };
+    tokio::time::timeout(PATIENCE, until_room).await.expect("the steps keep their room");
 }

@@ -3,6 +3,7 @@
 //!
 //! It is polled only while its stream has room, and holds nothing but a version. So a slow watcher
 //! queues nothing, and one that falls behind the subscription takes its next step to the leader.
+//! A step ends in time whether or not its client reads, so a player's rate bounds the steps that it has open.
 
 use std::cell::OnceCell;
 use std::pin::Pin;
@@ -14,30 +15,73 @@ use edgeward_api::{Error, Reply, WatchResponse};
 use edgeward_flow::Stretch;
 use edgeward_link::now_us;
 use edgeward_node::Request;
-use futures_util::Stream;
+use futures_util::stream::SelectAll;
+use futures_util::{Stream, StreamExt};
 use prost::Message;
 use prost::encoding::{WireType, encode_key, encode_varint, encoded_len_varint};
+use smallvec::SmallVec;
 use tokio::time::{Instant, Sleep, sleep_until};
 
 use super::{LargeReply, room_for_reply};
 use crate::frontend::caller::{Admitted, Caller};
-use crate::frontend::subscriptions::{Encoded, Leaders, News, Subscription};
+use crate::frontend::subscriptions::{Encoded, Leaders, News, Seat};
 use crate::handle::RESPONSE_GRACE;
 
 /// As long as a leader holds a step.
 const LONGEST: Duration = Duration::from_secs(5);
 /// A step ends once it has been given this much, since the client's other replies wait behind it.
 const MOST_BYTES: usize = 256 << 10;
+/// How often a stream that has no room looks for steps to end.
+const WEEDING_PERIOD: Duration = Duration::from_secs(1);
 /// The numbers of `ReplyBatch.replies` and `Reply.watch`.
 const REPLIES_FIELD: u32 = 1;
 const WATCH_FIELD: u32 = 7;
+
+/// The open steps of one stream.
+pub(super) struct Steps {
+    all: SelectAll<Box<Pushed>>,
+    next_weeding: Instant,
+}
+
+/// What some steps have to say, by their tags.
+type Said = SmallVec<[(u64, Result<Push, Error>); 1]>;
+
+impl Steps {
+    pub(super) fn new() -> Self {
+        Self { all: SelectAll::new(), next_weeding: Instant::now() }
+    }
+
+    pub(super) fn is_empty(&self) -> bool {
+        self.all.is_empty()
+    }
+
+    pub(super) fn add(&mut self, step: Pushed) {
+        self.all.push(Box::new(step));
+    }
+
+    /// Unless the stream `has_room`, they only end, in a few bytes each. It may be cancelled.
+    pub(super) async fn next(&mut self, has_room: bool) -> Said {
+        if has_room {
+            return Said::from_iter(self.all.next().await);
+        }
+        // It is boxed, since a crowd's streams seldom need it.
+        Box::pin(sleep_until(self.next_weeding)).await;
+        self.next_weeding = Instant::now() + WEEDING_PERIOD;
+        let ended = Said::from_iter(self.all.iter_mut().filter_map(|it| it.end_if_stuck()));
+        if self.all.iter().any(|it| it.replies == 0) {
+            self.all =
+                std::mem::take(&mut self.all).into_iter().filter(|it| it.replies > 0).collect();
+        }
+        ended
+    }
+}
 
 pub(super) struct Pushed {
     caller: Arc<Caller>,
     tag: u64,
     admitted: Admitted,
     request: Request,
-    subscription: Arc<Subscription>,
+    seat: Seat,
     after: u64,
     /// What it may still send. With no replies left it has ended.
     replies: u32,
@@ -46,6 +90,8 @@ pub(super) struct Pushed {
     alarm: Pin<Box<Sleep>>,
     deadline: Instant,
     wants_mark: bool,
+    /// Whether changes have waited for it since the last weeding.
+    is_stuck: bool,
 }
 
 /// A reply, encoded as a field of a `ReplyBatch`.
@@ -56,12 +102,12 @@ impl Pushed {
         caller: &Arc<Caller>,
         (tag, credit): (u64, u32),
         (admitted, request): (Admitted, Request),
-        (subscription, after): (Arc<Subscription>, u64),
+        (mut seat, after): (Seat, u64),
     ) -> Self {
         // A first step must reach the node before the writes that follow it, or their changes are not kept.
         let (wanted, step) = ((after, admitted.arrival, 0, false), (caller.client(), &request));
         _ = caller.subscriptions().poll(
-            &subscription,
+            &mut seat,
             wanted,
             step,
             &Context::from_waker(Waker::noop()),
@@ -72,14 +118,34 @@ impl Pushed {
             tag,
             admitted,
             request,
-            subscription,
+            seat,
             after,
             replies: credit,
             bytes: MOST_BYTES,
             alarm: Box::pin(sleep_until(now + LONGEST.min(timeout * 3 / 4))),
             deadline: now + timeout + RESPONSE_GRACE,
             wants_mark: false,
+            is_stuck: false,
         }
+    }
+
+    /// Ends it with no changes, if its time is up or its changes are not taken. Those have been read, and so are charged for.
+    fn end_if_stuck(&mut self) -> Option<(u64, Result<Push, Error>)> {
+        let waiting_bytes = self.seat.waiting_bytes(self.after);
+        let was_stuck = std::mem::replace(&mut self.is_stuck, waiting_bytes > 0);
+        let is_due = self.wants_mark || self.alarm.deadline() <= Instant::now();
+        if self.replies == 0 || !(was_stuck || is_due) {
+            return None;
+        }
+        self.caller.allowance().map(|it| it.charge_push(waiting_bytes, now_us()));
+        Some((self.tag, self.give_nothing()))
+    }
+
+    /// Ends it.
+    fn give_nothing(&mut self) -> Result<Push, Error> {
+        self.replies = 0;
+        self.caller.check_token(&self.caller.handle.catalog())?;
+        self.give(&Stretch { changes: Vec::new(), bytes: 0, through: self.after }, (None, None))
     }
 
     fn poll_push(&mut self, cx: &mut Context<'_>) -> Poll<Result<Push, Error>> {
@@ -92,7 +158,7 @@ impl Pushed {
             self.caller.subscriptions(),
         );
         let step = (self.caller.client(), &self.request);
-        let Poll::Ready(news) = all.poll(&self.subscription, wanted, step, cx) else {
+        let Poll::Ready(news) = all.poll(&mut self.seat, wanted, step, cx) else {
             ready!(self.alarm.as_mut().poll(cx));
             if !self.wants_mark {
                 cx.waker().wake_by_ref();
@@ -105,10 +171,7 @@ impl Pushed {
             News::Changes(stretch, leaders) => {
                 self.caller.check_token(&catalog).and_then(|()| self.give(&stretch, leaders))
             }
-            News::Over => {
-                let nothing = Stretch { changes: Vec::new(), bytes: 0, through: self.after };
-                self.caller.check_token(&catalog).and_then(|()| self.give(&nothing, (None, None)))
-            }
+            News::Over => self.give_nothing(),
             News::Failed(response) => {
                 let reply = self.caller.reply(&self.admitted, response, &OnceCell::new(), &catalog);
                 Err(WatchResponse::try_from(reply).expect_err("the step has failed"))
@@ -117,9 +180,10 @@ impl Pushed {
     }
 
     fn give(&mut self, stretch: &Stretch<Encoded>, leaders: Leaders) -> Result<Push, Error> {
-        let room = room_for_reply(&self.caller, stretch.bytes)?;
         let allowance = self.caller.allowance();
         let is_within_rate = allowance.is_none_or(|it| it.charge_push(stretch.bytes, now_us()));
+        let room = room_for_reply(&self.caller, stretch.bytes)?;
+        self.is_stuck = false;
         (self.after, self.bytes) = (stretch.through, self.bytes.saturating_sub(stretch.bytes));
         let goes_on =
             is_within_rate && self.bytes > 0 && !self.wants_mark && !stretch.changes.is_empty();
