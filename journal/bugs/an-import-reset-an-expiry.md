@@ -13,4 +13,4 @@ Only a first write that outlasts the deadline is followed by another expiry, and
 
 **Cost.** A partition may live five seconds longer. Its first write is sent alone.
 
-**Open.** If the key that the writes depend on goes just before the deadline, a write may still revive the partition.
+**Since.** If the key that the writes depend on goes near the deadline, they depend on one of the import's own, which ends with the partition.

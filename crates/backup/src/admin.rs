@@ -142,8 +142,12 @@ impl Admin {
         let request =
             ListPartitionsRequest { keyspace: keyspace.into(), skipped, ..Default::default() };
         let page = self.call(async |mut it| it.list_partitions(request.clone()).await).await;
-        let page = page.map_err(|error| anyhow!("cannot tell the cluster's time: {error}"))?;
-        page.agreed_ms.into_iter().for_each(|it| self.clock.set(it));
+        match page {
+            Ok(page) => page.agreed_ms.into_iter().for_each(|it| self.clock.set(it)),
+            // A token that may write only some names can import, but is told no time.
+            Err(error) if error.reason() == Reason::Forbidden => {}
+            Err(error) => return Err(error.into()),
+        }
         Ok(self.clock.now())
     }
 

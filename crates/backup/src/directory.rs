@@ -17,14 +17,13 @@ use edgeward_client::api::{Keyspace, Member, RebuiltEntry, RefoundDirectoryReque
 use futures_util::future::join_all;
 use futures_util::{StreamExt, TryStreamExt, stream};
 
-use crate::clock::unix_ms;
 use crate::evidence::{Cause, Copies, Errand, Evidence, Findings, Inquiry, is_closed, nodes};
 use crate::image::{Image, public_name};
 use crate::listed::Listed;
 use crate::loader::Loader;
 use crate::own_copy::Source;
 use crate::registry::gather;
-use crate::{Admin, Holdings, ends};
+use crate::{Admin, Backup, Holdings, ends};
 
 pub(crate) const SYSTEM_KEYSPACE: &str = "_system";
 const ROOT: &str = "root";
@@ -207,18 +206,51 @@ impl Ruins {
         Ok(names.into_iter().filter_map(name).collect())
     }
 
-    /// Changes nothing unless names that nothing knows of may start again empty, and no others would.
+    /// Fails unless names that nothing knows of may start again empty, and no backup that is at hand knows of more.
+    pub(crate) async fn check(
+        &self,
+        admin: &Admin,
+        zone: &str,
+        holdings: &Holdings<'_>,
+        empty_if_missing: bool,
+    ) -> Result<()> {
+        if self.numbers().is_empty() {
+            return Ok(());
+        }
+        let unsaved = unsaved_keyspaces(admin, zone, &editions(admin, holdings).await?);
+        let advice = (!unsaved.is_empty()).then(|| {
+            format!(
+                " It is rebuilt for all keyspaces at once, and no backup is of {}: first give one of each \
+                 that has any, with another --from.",
+                Vec::from_iter(unsaved.iter().map(|it| public_name(it))).join(", ")
+            )
+        });
+        ensure!(
+            empty_if_missing,
+            "part of the directory is lost, so a lost partition that no backup or node knows of cannot be \
+             named, and starts again with no keys.{} Nothing was changed: add --empty-if-missing to go on",
+            advice.unwrap_or_default()
+        );
+        for given in holdings.all.iter().filter(|_| !unsaved.is_empty()) {
+            if let Some(Backup { place, manifest }) = given.newest_beside(&unsaved).await? {
+                bail!(
+                    "the directory is rebuilt for all keyspaces at once, and would forget the partitions of {} \
+                     that only its backups know of. Nothing was changed: add --from {place}",
+                    manifest.keyspace
+                );
+            }
+        }
+        Ok(())
+    }
+
+    /// Changes nothing if only the directory's last copies know of a name.
     pub(crate) async fn rebuild(
         &self,
         admin: &Admin,
         inquiry: &Inquiry,
         holdings: &Holdings<'_>,
-        empty_if_missing: bool,
     ) -> Result<()> {
         let keyspaces = editions(admin, holdings).await?;
-        if !empty_if_missing && !self.numbers().is_empty() {
-            return Err(unknown_names(admin, &inquiry.zone, &keyspaces));
-        }
         for (keyspace, holdings) in keyspaces.iter().filter(|_| !self.copies.is_empty()) {
             let inquiry = Inquiry { keyspace: keyspace.name.clone(), f_d: 0, ..inquiry.clone() };
             let names = self.names(admin, &inquiry, holdings).await?;
@@ -275,7 +307,9 @@ impl Ruins {
         }
         // Clients may have seen versions of a name that nothing is left of.
         for (keyspace, _) in keyspaces.iter().filter(|_| !reread.numbers().is_empty()) {
-            admin.raise_first_version(&keyspace.name, unix_ms() * 1000).await?;
+            admin
+                .raise_first_version(&keyspace.name, admin.now_ms(&keyspace.name).await? * 1000)
+                .await?;
         }
         stream::iter(reread.closed.keys().filter(|name| *name != ROOT))
             .map(Ok)
@@ -342,27 +376,17 @@ pub(crate) async fn editions<'a>(
     Ok(all)
 }
 
-/// The refusal to rebuild a directory without leave to forget the names that only it had.
-fn unknown_names(admin: &Admin, zone: &str, keyspaces: &[(Keyspace, Holdings)]) -> anyhow::Error {
+/// The editions that serve, may have had partitions in the zone, and are in none of the backups.
+fn unsaved_keyspaces(admin: &Admin, zone: &str, keyspaces: &[(Keyspace, Holdings)]) -> Vec<String> {
     let zones = admin.client.topology().zones.iter().filter(|it| !nodes(it).is_empty()).count();
     let may_be_here = |it: &Keyspace| {
         (it.zones.is_empty() || it.zones.iter().any(|it| it == zone)) && 2 * it.f_z < zones as u32
     };
     let unsaved = keyspaces.iter().filter(|(it, its)| {
-        its.backups.is_empty() && may_be_here(it) && it.state() == State::Published
+        its.backups.iter().all(|it| it.manifest.salvaged.is_some())
+            && (may_be_here(it) && it.state() == State::Published)
     });
-    let unsaved = Vec::from_iter(unsaved.map(|(it, _)| public_name(&it.name))).join(", ");
-    let advice = (!unsaved.is_empty()).then(|| {
-        format!(
-            " It is rebuilt for all keyspaces at once, and no backup is of {unsaved}: first give one of \
-             each that has any, with another --from."
-        )
-    });
-    anyhow!(
-        "part of the directory is lost, so a lost partition that no backup or node knows of cannot be \
-         named, and starts again with no keys.{} Nothing was changed: add --empty-if-missing to go on",
-        advice.unwrap_or_default()
-    )
+    unsaved.map(|(it, _)| it.name.clone()).collect()
 }
 
 fn directory(number: u32) -> String {

@@ -66,6 +66,11 @@ impl Erasures {
         Ok(all)
     }
 
+    /// Changes with each erasure.
+    pub(crate) fn sum(&self) -> u64 {
+        self.0.values().fold(0, |sum, it| sum.wrapping_add(*it).wrapping_add(2))
+    }
+
     pub(crate) fn took(&self, name: &[u8], version: u64) -> bool {
         !self.0.is_empty() && self.0.get(&hash(name)).is_some_and(|it| version < *it)
     }

@@ -13,7 +13,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::amendment::{Amendment, Base};
-use crate::image::{Image, Moment, OldImage};
+use crate::image::{Image, Moment, OldImage, public_name};
 use crate::{Damaged, Place};
 
 /// Format 5 has no edition and no trade sums, and format 4 no moments. Format 3 has no amendments either, and is no consistent cut.
@@ -221,6 +221,26 @@ impl Backup {
                 .await?;
         ensure!(other.manifest.name == name, "{} holds another backup", other.place);
         Ok(other)
+    }
+
+    /// The newest backup in the same folder, and of the same cluster, that is of one of these editions.
+    pub(crate) async fn newest_beside(&self, editions: &[String]) -> Result<Option<Self>> {
+        let is_named = |place: &Place| {
+            editions
+                .iter()
+                .any(|it| place.file_name().starts_with(&format!("{}-", public_name(it))))
+        };
+        for place in self.place.siblings().await?.into_iter().rev().filter(is_named) {
+            if let Some(other @ Self { manifest: it, .. }) = &Self::find(place).await?
+                && (it.salvaged.is_none() && it.cluster_id == self.manifest.cluster_id)
+                && editions.iter().any(|edition| {
+                    [it.address(), &format!("{}@0", it.address())].contains(&&**edition)
+                })
+            {
+                return Ok(Some(other.clone()));
+            }
+        }
+        Ok(None)
     }
 
     /// The salvages of `zone` in the same folder as one of `given`, of its keyspace and cluster, and

@@ -21,7 +21,6 @@ use futures_util::future::try_join_all;
 use futures_util::{StreamExt, stream};
 use tokio::time::{Instant, sleep};
 
-use crate::clock::unix_ms;
 use crate::cut::Name;
 use crate::image::{Expiry, Held, Image};
 use crate::lines::{Line, origin, parse};
@@ -61,6 +60,7 @@ pub async fn import(
     input: impl BufRead,
     accept_loss: bool,
 ) -> Result<Copied> {
+    admin.now(keyspace).await?;
     let (lives, left_out, sites, copied) = Default::default();
     let mut importer = Importer { admin, keyspace, lives, left_out, sites, copied };
     // Only the end of the input shows which transfers have both their records in it.
@@ -156,7 +156,7 @@ impl Importer<'_> {
     async fn write(&mut self, mut window: BTreeMap<Bytes, Batch>) -> Result<()> {
         let Self { admin, keyspace, ref mut lives, ref mut left_out, ref sites, ref mut copied } =
             *self;
-        let now_ms = unix_ms();
+        let now_ms = admin.clock.now().ms;
         let is_live = |expiry: Option<Expiry>| expiry.is_none_or(|it| it.left_ms(now_ms) > 0);
         window.retain(|name, Batch { line, keys, life }| {
             match line.as_ref().map(Line::expiry) {
@@ -219,11 +219,11 @@ impl Batch {
         };
         let mut keys = Vec::from_iter(self.keys);
         keys.sort_by_key(|(_, held)| held.expiry.map(|it| Reverse(it.at_ms)));
-        let (count, mut due) = (keys.len(), transactions(keys));
+        let (count, mut due) = (keys.len(), transactions(admin, keys));
         let Some(expiry) = self.life else {
             return write_all(admin, partition, due, None).await.map(|_| count as u64);
         };
-        while is_new || !due.is_empty() && !time_left(expiry).is_zero() {
+        while is_new || !due.is_empty() && !time_left(admin, expiry).is_zero() {
             let witness =
                 if std::mem::take(&mut is_new) { None } else { find_witness(partition).await? };
             if witness.is_some() {
@@ -266,16 +266,21 @@ async fn begin_life(
     expiry: Expiry,
     first: Option<&(Transaction, usize)>,
 ) -> Result<bool, Error> {
-    let expire = with_fresh_ids(admin, async || partition.expire(Some(time_left(expiry))).await);
+    let expire =
+        with_fresh_ids(admin, async || partition.expire(Some(time_left(admin, expiry))).await);
     let Some((puts, bytes)) = first.cloned() else { return expire.await.map(|_| false) };
     admin.pay(bytes).await;
-    let is_far = || time_left(expiry) > NEAR + admin.client.timeout();
+    let is_far = || time_left(admin, expiry) > NEAR + admin.client.timeout();
     if is_far() {
         expire.await?;
         return Ok(is_far() && apply(admin, partition, puts).await?);
     }
-    apply(admin, partition, Transaction::new().put_for(FIRST_WITNESS, "", time_left(expiry)))
-        .await?;
+    apply(
+        admin,
+        partition,
+        Transaction::new().put_for(FIRST_WITNESS, "", time_left(admin, expiry)),
+    )
+    .await?;
     expire.await?;
     apply(admin, partition, puts.if_exists(FIRST_WITNESS).delete(FIRST_WITNESS)).await
 }
@@ -360,7 +365,7 @@ async fn with_fresh_ids<T>(
 }
 
 /// Puts of all the keys, each with the bytes that it carries.
-fn transactions(keys: Vec<(Bytes, Held)>) -> Vec<(Transaction, usize)> {
+fn transactions(admin: &Admin, keys: Vec<(Bytes, Held)>) -> Vec<(Transaction, usize)> {
     let mut all = Vec::<(Transaction, usize)>::new();
     for (key, Held { value, expiry }) in keys {
         let has_room = |(it, bytes): &mut (Transaction, usize)| {
@@ -369,13 +374,13 @@ fn transactions(keys: Vec<(Bytes, Held)>) -> Vec<(Transaction, usize)> {
         let (transaction, bytes) = all.pop_if(has_room).unwrap_or_default();
         let bytes = bytes + key.len() + value.len();
         all.push(match expiry {
-            Some(expiry) => (transaction.put_for(key, value, time_left(expiry)), bytes),
+            Some(expiry) => (transaction.put_for(key, value, time_left(admin, expiry)), bytes),
             None => (transaction.put(key, value), bytes),
         });
     }
     all
 }
 
-fn time_left(expiry: Expiry) -> Duration {
-    Duration::from_millis(expiry.left_ms(unix_ms()))
+fn time_left(admin: &Admin, expiry: Expiry) -> Duration {
+    Duration::from_millis(expiry.left_ms(admin.clock.now().ms))
 }

@@ -8,7 +8,7 @@
 //! says what the backups have of each, and `registry` and `directory` rebuild what listed them, with the `ends` that the old directory knew of.
 //! `follow` appends a feed to a `trail`, whose records `replay` lays over images: for `roll`, to take lost partitions forward, and for a `rewind` to any moment.
 //! `chain` judges whether they lead there, and the recorder's `progress` vouches for a moment before a loss.
-//! `reach` says which times a trail has, and `upkeep` gives it backups and prunes it. A `partial` answer says what it lacks.
+//! `reach` says which times a trail has, and `upkeep` gives it backups and prunes it. `scrub` takes erased values out of what that keeps. A `partial` answer says what it lacks.
 //! A `last_copy` may be later than a trail. `dealings` finishes the trades of what is rolled, and `partners` names those that stay cut.
 //! `schedule` keeps a series of backups, `lines` exports JSON lines, and `import` loads them. `sites` places what is loaded. `dropping` removes a keyspace.
 //! `erase` removes a partition, and notes that among the `erasures` that restores heed.
@@ -58,6 +58,7 @@ mod room;
 mod salvage;
 mod saved;
 mod schedule;
+mod scrub;
 mod sites;
 mod source;
 mod supply;

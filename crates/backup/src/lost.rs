@@ -67,10 +67,11 @@ pub async fn replace(
     };
     check_time(&survey)?;
     if !survey.ruins.is_empty() {
+        let Recovery { holdings, empty_if_missing, .. } = *recovery;
+        survey.ruins.check(admin, survey.zone(), holdings, empty_if_missing).await?;
         recovery.check(admin, &survey).await?;
         recovery.sites(admin, &survey).await?;
-        let Recovery { holdings, empty_if_missing, .. } = *recovery;
-        survey.ruins.rebuild(admin, &survey.inquiry, holdings, empty_if_missing).await?;
+        survey.ruins.rebuild(admin, &survey.inquiry, holdings).await?;
         survey = crate::survey(admin, survey.keyspace(), survey.zone(), holdings).await?;
         check_time(&survey)?;
         ensure!(

@@ -1,6 +1,6 @@
 //! Which stretches of time a trail has, from the notes that its recorders leave. These files are stored.
 //!
-//! **The rule: no file is written twice with different bytes, and what ends a stretch is noted before it is done.**
+//! **The rule: no note or label is written twice with different bytes, and what ends a stretch is noted before it is done.**
 //! So recorders may race, be killed, or have a write land late. A note is an empty file, and one listing reads them all.
 
 use std::collections::BTreeMap;
@@ -19,6 +19,8 @@ pub(crate) enum Note {
     Gap(u64),
     /// The hours that a backup from before this time needs are about to be deleted.
     Pruned(u64),
+    /// What the erasures with this sum had taken was gone from the files at this time.
+    Scrubbed(u64, u64),
     /// At the first time, the cluster said that the trail had every change from before the second.
     /// It also names the last file so far, which no other does.
     Passed(u64, u64, String),
@@ -53,6 +55,7 @@ impl Note {
                 Self::Joined(number.parse().ok()?, group.into(), ms.parse().ok()?)
             }
             ["gap", ms] => Self::Gap(ms.parse().ok()?),
+            ["scrubbed", ms, sum] => Self::Scrubbed(ms.parse().ok()?, sum.parse().ok()?),
             ["pruned", ms] => Self::Pruned(ms.parse().ok()?),
             ["passed", at_ms, ms, last] => {
                 Self::Passed(at_ms.parse().ok()?, ms.parse().ok()?, last.replace('_', "/"))
@@ -65,7 +68,7 @@ impl Note {
     pub(crate) fn span(&self) -> Option<(u64, &str)> {
         match self {
             Self::Joining(number, group) | Self::Joined(number, group, _) => Some((*number, group)),
-            Self::Gap(_) | Self::Pruned(_) | Self::Passed(..) => None,
+            Self::Gap(_) | Self::Pruned(_) | Self::Scrubbed(..) | Self::Passed(..) => None,
         }
     }
 }
@@ -76,6 +79,7 @@ impl fmt::Display for Note {
             Self::Joining(number, group) => write!(formatter, "joining.{number}.{group}"),
             Self::Joined(number, group, ms) => write!(formatter, "joined.{number}.{group}.{ms}"),
             Self::Gap(ms) => write!(formatter, "gap.{ms}"),
+            Self::Scrubbed(ms, sum) => write!(formatter, "scrubbed.{ms}.{sum}"),
             Self::Pruned(ms) => write!(formatter, "pruned.{ms}"),
             Self::Passed(at_ms, ms, last) => {
                 write!(formatter, "passed.{at_ms}.{ms}.{}", last.replace('/', "_"))
@@ -90,7 +94,7 @@ impl Reach {
         let (mut this, mut starts) = (Self::default(), BTreeMap::new());
         for note in notes {
             match note {
-                Note::Joining(..) => {}
+                Note::Joining(..) | Note::Scrubbed(..) => {}
                 Note::Joined(number, group, ms) => {
                     let since_ms = starts.entry((*number, &**group)).or_insert(*ms);
                     *since_ms = u64::min(*since_ms, *ms);

@@ -182,11 +182,10 @@ impl Trail {
     ) -> Result<String> {
         let time_ms = records.iter().map(|it| it.time_ms).fold(now.ms, u64::max);
         let receipt = previous.into();
-        let body = FeedResponse { records, receipt, ..FeedResponse::default() }.encode_to_vec();
-        let bytes = [MAGIC, blake3::hash(&body).as_bytes(), &body].concat();
+        let bytes = encode(&FeedResponse { records, receipt, ..FeedResponse::default() });
         let hour = hour_of(time_ms) + if now.is_agreed { "Z" } else { "" };
         let file = format!("{time_ms:015}-{:08x}", rand::random::<u32>());
-        self.place.child(&hour).write(&file, bytes.into()).await.map(|()| format!("{hour}/{file}"))
+        self.place.child(&hour).write(&file, bytes).await.map(|()| format!("{hour}/{file}"))
     }
 
     /// When its last file was written.
@@ -318,6 +317,33 @@ impl Trail {
         }
     }
 
+    /// Shows each record, and writes a file again if `change` says that it has changed any. It deletes the unfinished
+    /// files of the hours that are over.
+    pub(crate) async fn rewrite(
+        &self,
+        now_ms: u64,
+        change: impl Fn(&mut FeedRecord) -> bool,
+    ) -> Result<()> {
+        let present = hour_of(now_ms.saturating_sub(SKEW_MS));
+        for hour in &self.place.children().await? {
+            let rewrite = async |file: String| {
+                let Some(bytes) = hour.read(&file).await? else { return Ok(()) };
+                let mut all =
+                    decode(&bytes).with_context(|| format!("{hour}/{file} is damaged"))?;
+                match all.records.iter_mut().map(&change).filter(|it| *it).count() {
+                    0 => Ok(()),
+                    _ => hour.write(&file, encode(&all)).await,
+                }
+            };
+            let files = hour.files().await?.into_iter().filter(|it| time_of(it).is_some());
+            stream::iter(files).map(Ok).try_for_each_concurrent(READS_AT_ONCE, &rewrite).await?;
+            if *hour.file_name() < *present {
+                hour.clear_unfinished().with_context(|| format!("cannot clear {hour}"))?;
+            }
+        }
+        Ok(())
+    }
+
     /// Deletes the hours that this backup has no use for, and returns them.
     pub(crate) async fn prune(&self, base: &Manifest) -> Result<Vec<Place>> {
         let is_spent = |hour: &Place| {
@@ -335,7 +361,7 @@ impl Trail {
             hour.clear("").await?;
         }
         for note in self.notes().await?.1.into_iter().filter(|_| !hours.is_empty()) {
-            if matches!(note, Note::Gap(ms) | Note::Pruned(ms) | Note::Passed(ms, ..) if ms < base.started_ms)
+            if matches!(note, Note::Gap(ms) | Note::Pruned(ms) | Note::Scrubbed(ms, _) | Note::Passed(ms, ..) if ms < base.started_ms)
             {
                 self.place.delete(&note.to_string()).await?;
             }
@@ -356,6 +382,11 @@ fn hour_of(unix_ms: u64) -> String {
 
 fn time_of(file: &str) -> Option<u64> {
     file.split_once('-').filter(|(_, random)| random.len() == 8)?.0.parse().ok()
+}
+
+fn encode(all: &FeedResponse) -> Bytes {
+    let body = all.encode_to_vec();
+    [MAGIC, blake3::hash(&body).as_bytes(), &body].concat().into()
 }
 
 fn decode(bytes: &Bytes) -> Result<FeedResponse> {

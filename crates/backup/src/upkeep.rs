@@ -11,9 +11,13 @@ use edgeward_client::api::MarkRecorderRequest;
 
 use crate::clock::SKEW_MS;
 use crate::format::{stamp_in, time_in_name};
-use crate::reach::Reach;
+use crate::reach::{Note, Reach};
+use crate::scrub::{scrub_backup, scrub_trail};
 use crate::take::{delete_all, describe_cut, take_verified};
-use crate::{Admin, Backup, Manifest, Place, Trail};
+use crate::{Admin, Backup, Erasures, Manifest, Place, Trail};
+
+/// What is kept for no longer than this beyond the time to keep is not scrubbed, since that reads all of it.
+const OVERDUE_MS: u64 = 2 * 3_600_000;
 
 /// What one round of upkeep has done.
 #[derive(Default)]
@@ -140,14 +144,36 @@ impl Upkeep<'_> {
             return Ok(Vec::new());
         };
         let mut deleted = self.trail.prune(&base.manifest).await?;
-        let (mut own, first) =
-            (self.root.children().await?, time_in_name(base.manifest.started_ms - SKEW_MS));
-        own.retain(|it| {
-            stamp_in(it.file_name(), keyspace, &self.trail.suffix_of_own_backups())
-                .is_some_and(|it| *it < *first)
-        });
-        delete_all(&own).await?;
-        deleted.extend(own);
-        Ok(deleted)
+        let (suffix, first) =
+            (self.trail.suffix_of_own_backups(), time_in_name(base.manifest.started_ms - SKEW_MS));
+        let mut own = self.root.children().await?;
+        own.retain(|it| stamp_in(it.file_name(), keyspace, &suffix).is_some());
+        let is_before =
+            |place: &Place, time: &str| stamp_in(place.file_name(), keyspace, &suffix) < Some(time);
+        let spent = Vec::from_iter(own.extract_if(.., |it| is_before(it, &first)));
+        delete_all(&spent).await?;
+        deleted.extend(spent);
+
+        let erasures = Erasures::beside(&[base]).await?;
+        let is_done = |it: &Note| matches!(it, Note::Scrubbed(ms, sum) if *ms > kept_ms || *sum == erasures.sum());
+        if base.manifest.started_ms + OVERDUE_MS > kept_ms
+            || erasures.sum() == 0
+            || self.trail.notes().await?.1.iter().any(is_done)
+        {
+            return Ok(deleted);
+        }
+        scrub_trail(self.trail, &erasures, now.ms).await?;
+        for place in own {
+            match Backup::find(place.clone()).await? {
+                Some(backup) => deleted.extend(scrub_backup(backup, self.root, &suffix).await?),
+                // A recorder was killed while it took this.
+                None if is_before(&place, &time_in_name(kept_ms - OVERDUE_MS)) => {
+                    Backup::delete(&place).await?;
+                    deleted.push(place);
+                }
+                None => {}
+            }
+        }
+        self.trail.note(&Note::Scrubbed(now.ms, erasures.sum())).await.map(|()| deleted)
     }
 }

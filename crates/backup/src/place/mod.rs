@@ -159,16 +159,16 @@ impl Place {
             for file in files {
                 self.ask(0, async || found(self.store.delete(&file.location).await)).await?;
             }
-            if self.bucket.is_none() {
-                self.clear_unfinished()?;
-            }
-            anyhow::Ok(())
+            anyhow::Ok(self.clear_unfinished()?)
         };
         clear.await.with_context(|| format!("cannot delete {self}"))
     }
 
     /// The library writes each file as `NAME#1` first, and its listings hide those that a killed writer has left.
-    fn clear_unfinished(&self) -> std::io::Result<()> {
+    pub(crate) fn clear_unfinished(&self) -> std::io::Result<()> {
+        if self.bucket.is_some() {
+            return Ok(());
+        }
         let folder = format!("/{}", self.path);
         let entries = match fs::read_dir(&folder) {
             Err(error) if error.kind() == ErrorKind::NotFound => return Ok(()),

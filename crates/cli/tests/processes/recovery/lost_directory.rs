@@ -66,6 +66,7 @@ async fn lose_one_of_two(gone: &str) {
 
     let restore = format!("lost restore {gone} --confirm {gone} --from {local}");
     cluster.refused(&restore, "no backup is of game");
+    cluster.refused(&format!("{restore} --empty-if-missing"), &format!("add --from {game}"));
     let restore = format!("{restore} --from {game} --empty-if-missing");
     let registry = outside.partition("local", format!("~issued~{gone}"));
     assert_eq!(

@@ -133,3 +133,14 @@ async fn a_salvage_that_replaces_live_partitions_ends_its_trades_as_it_did_befor
     assert_eq!(sums().await, before);
     cluster.refused(&format!("{restore} --label again"), "had trades under way");
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_salvage_of_a_replaced_edition_is_passed_over() {
+    let cluster = TestCluster::running(3, &[]);
+    let (ada, backup) = (place(&cluster, "ada", "z2").await, cluster.back_up("local", ""));
+    cluster.run(&format!("restore {backup} --overwrite --delete-others"));
+    cluster.zone("z2").into_iter().for_each(|node| cluster.kill(node).unwrap());
+    cluster.run("lost salvage z2 --keyspace local@0 --to backups");
+    cluster.run(&format!("lost restore z2 --from {backup} --confirm z2"));
+    assert_eq!(text(&ada, "gold").await.unwrap(), "100");
+}

@@ -5,8 +5,9 @@ use std::path::PathBuf;
 use std::rc::Rc;
 use std::time::Duration;
 
-use edgeward_backup::{Admin, Pace, Place, Recorder};
+use edgeward_backup::{Admin, Pace, Place, Recorder, unix_ms};
 use edgeward_client::Client;
+use edgeward_link::{NodeFaults, Rules};
 use edgeward_topology::NodeId;
 use futures_util::future::join_all;
 
@@ -136,4 +137,39 @@ async fn a_backup_that_fails_leaves_no_files_and_fails_the_check() {
     assert_eq!(cluster.backups("unfinished"), [""; 0]);
     let listed = client.keyspaces().await.unwrap();
     assert!(listed.iter().flat_map(|it| &it.feed).any(|it| it.groups_without_backup.len() == 1));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn backups_trails_and_imports_go_by_the_clusters_time() {
+    let cluster = TestCluster::running(1, &[]);
+    let slow =
+        |node: &NodeId| (*node, NodeFaults { clock_offset_ms: -50_000, ..NodeFaults::default() });
+    cluster
+        .set_rules(&Rules {
+            nodes: cluster.nodes().iter().map(slow).collect(),
+            ..Rules::harmless()
+        })
+        .unwrap();
+    let is_the_clusters = |time: &serde_json::Value| time.as_u64().unwrap() + 40_000 < unix_ms();
+    for node in cluster.nodes() {
+        cluster
+            .until_metric(*node, "agreed_time_seconds", |it| it + 40.0 < (unix_ms() / 1000) as f64);
+    }
+    let _recorder = cluster.follow();
+    let at_ms = unix_ms() + 3_600_000;
+    let line =
+        serde_json::json!({ "partition": "ada", "key": "k", "value": "v", "expires_at_ms": at_ms });
+    std::fs::write(cluster.folder().join("lines"), line.to_string()).unwrap();
+    // Request IDs from this machine are ahead, but by less than a minute.
+    cluster.run("import local lines");
+    let item =
+        cluster.client().await.partition("local", "ada").get("k").await.unwrap().item.unwrap();
+    assert!(item.expires_at_ms.unwrap() + 5000 > at_ms, "{item:?}");
+    cluster.until_followed();
+    let listed = cluster.run("backup list backups")["backups"].take();
+    for it in listed.as_array().unwrap() {
+        let time =
+            if it["state"] == "followed" { &it["end_ms"] } else { &it["manifest"]["finished_ms"] };
+        assert!(is_the_clusters(time), "{it}");
+    }
 }
