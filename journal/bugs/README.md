@@ -205,6 +205,8 @@ Tokens that had ended, and clients that could stop a node.
 - [An old schedule's complete backups were refused when they were needed](a-backup-that-named-no-edition.md)
 - [A schedule deleted another's backups](a-schedule-that-pruned-another.md)
 - [`lost restore` made a live zone drop the unread changes of outlived matches](an-outlived-match-left-its-registry.md)
+- [A rebuilt directory forgot a keyspace whose backup was at hand](a-rebuild-that-forgot-a-keyspace.md)
+- [Erased values stayed in what a recorder keeps beyond its time](erased-values-in-a-recorders-base.md)
 - [An erasure waited for a restore that nothing makes](an-erasure-that-waited-for-a-restore.md)
 - [A restore that stopped while sealing refused clients until somebody noticed](a-restore-that-stopped-while-sealing.md)
 - [A write applied twice across a whole restore](an-id-that-was-ahead-of-a-restore.md)

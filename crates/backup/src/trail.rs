@@ -385,8 +385,12 @@ fn time_of(file: &str) -> Option<u64> {
 }
 
 fn encode(all: &FeedResponse) -> Bytes {
-    let body = all.encode_to_vec();
-    [MAGIC, blake3::hash(&body).as_bytes(), &body].concat().into()
+    let mut bytes = [MAGIC, &[0; blake3::OUT_LEN]].concat();
+    bytes.reserve_exact(all.encoded_len());
+    all.encode(&mut bytes).expect("a vector has room");
+    let (hash, body) = bytes[MAGIC.len()..].split_at_mut(blake3::OUT_LEN);
+    hash.copy_from_slice(blake3::hash(body).as_bytes());
+    bytes.into()
 }
 
 fn decode(bytes: &Bytes) -> Result<FeedResponse> {

@@ -16,6 +16,8 @@ use serde::{Deserialize, Serialize};
 pub const MAX_GROUPS: usize = 16;
 /// The most that a consumer is sent at once, unless it is one record. A stock gRPC client takes 4 MiB.
 pub const MAX_REPLY_BYTES: usize = (4 << 20) - (16 << 10);
+/// The same for a recorder. It takes a partition's next batch only once a store has the last, so the size is its speed.
+pub const MAX_RECORDED_BYTES: usize = 14 << 20;
 /// The most stretches in one batch.
 pub const MAX_BATCH_PARTITIONS: usize = 4096;
 /// The most queues of one keyspace that can have workers at once. A node looks at each when a timer is put.
@@ -40,6 +42,20 @@ pub enum Reach {
     Consumers,
     /// Nobody yet, since its restore may never be published.
     Withheld,
+}
+
+/// The most that a consumer of this group is sent at once. `edgeward backup follow` names its groups like `backup-9f2c41d7`.
+pub fn reply_bytes(feeds: &BTreeMap<String, Feed>, group: GroupId) -> usize {
+    let is_recorders = |name: &str| {
+        name.strip_prefix("backup-")
+            .is_some_and(|it| it.len() == 8 && it.bytes().all(|it| it.is_ascii_hexdigit()))
+    };
+    let mut all = feeds.values().flat_map(|it| &it.groups);
+    if all.any(|(name, id)| *id == group && is_recorders(name)) {
+        MAX_RECORDED_BYTES
+    } else {
+        MAX_REPLY_BYTES
+    }
 }
 
 impl Default for Feed {

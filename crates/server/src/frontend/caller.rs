@@ -440,7 +440,9 @@ impl Caller {
         }
         if let Ok(Answer::Fed(batch)) = response.result {
             let may_read = |name: &str| self.check_keyspace(Access::Read, Some(name)).is_ok();
-            let batch = feeds::response((admitted.group, *batch), response.leader, may_read);
+            let most_bytes = edgeward_node::feed::reply_bytes(&catalog.feeds, admitted.group);
+            let batch =
+                feeds::response((admitted.group, *batch), (response.leader, most_bytes), may_read);
             return batch.map_or_else(reply::Response::Error, reply::Response::Feed);
         }
         let mut reply = answers::reply(admitted.asked, response, &catalog.topology);

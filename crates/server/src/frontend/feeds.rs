@@ -1,7 +1,7 @@
 //! Turns a consumer's call into a poll, and a node's batch into records.
 //!
 //! **The rule: a reply is cut by its size on the wire, and its receipt acknowledges only what it has.** It stays within
-//! [`MAX_REPLY_BYTES`], unless it is one record. The rest comes with a later poll.
+//! [its group's size](edgeward_node::feed::reply_bytes), unless it is one record. The rest comes with a later poll.
 
 use std::collections::VecDeque;
 
@@ -9,7 +9,7 @@ use bytes::Bytes;
 use edgeward_api::feed_record::{Event as Kind, Partner, Provisional};
 use edgeward_api::{self as api, Access, Error, Reason};
 use edgeward_node::edition::{number, public_name};
-use edgeward_node::feed::{Batch, MAX_REPLY_BYTES, Poll, Receipt};
+use edgeward_node::feed::{Batch, Poll, Receipt};
 use edgeward_node::{Address, Catalog, Failure, Operation, Request};
 use edgeward_store::feed::{Event, GroupId, OldValue, Point, Record, Settings, position_before};
 use edgeward_store::{Change, Edit, Party};
@@ -99,11 +99,11 @@ fn receipt(bytes: &[u8], group: GroupId) -> Option<Receipt> {
 /// A trade's partner has no name unless the caller `may_read` its keyspace.
 pub(super) fn response(
     (group, mut batch): (GroupId, Batch),
-    leader: Option<NodeId>,
+    (leader, most_bytes): (Option<NodeId>, usize),
     may_read: impl Fn(&str) -> bool,
 ) -> Result<api::FeedResponse, Error> {
     let (loan, timers) = timers::given(std::mem::take(&mut batch.taken))?;
-    let (records, receipt) = cut(&mut batch, may_read);
+    let (records, receipt) = cut(&mut batch, most_bytes, may_read);
     let receipt = match (records.is_empty(), timers.is_empty()) {
         (false, _) => receipt.encode(group),
         (_, false) => loan,
@@ -126,7 +126,11 @@ pub(super) fn response(
 }
 
 /// As many of the batch's records as a reply takes, and where they bring the group.
-fn cut(batch: &mut Batch, may_read: impl Fn(&str) -> bool) -> (Vec<api::FeedRecord>, Receipt) {
+fn cut(
+    batch: &mut Batch,
+    most_bytes: usize,
+    may_read: impl Fn(&str) -> bool,
+) -> (Vec<api::FeedRecord>, Receipt) {
     let (mut records, mut receipt, mut bytes) = (Vec::new(), Receipt::default(), 0);
     for (id, party, stretch) in std::mem::take(&mut batch.stretches) {
         let (through, mut given) = (stretch.through.clone(), None);
@@ -136,7 +140,7 @@ fn cut(batch: &mut Batch, may_read: impl Fn(&str) -> bool) -> (Vec<api::FeedReco
         while let Some(next) = own.front() {
             let shown = record(next.clone(), &party, &may_read);
             bytes += shown.encoded_len() + FIELD_BYTES;
-            if bytes > MAX_REPLY_BYTES && !records.is_empty() {
+            if bytes > most_bytes && !records.is_empty() {
                 let rest = own.make_contiguous();
                 receipt.0.extend(given.map(|point| (id, position_before(rest, point, &through))));
                 return (records, receipt);
@@ -261,7 +265,9 @@ mod tests {
                 from = Some(stretch.through.clone());
                 batch.stretches.push((PartitionId(1, 1), party.clone(), stretch));
             }
-            let reply = response((1, batch), None, |_| true).unwrap();
+            let reply =
+                response((1, batch), (None, edgeward_node::feed::MAX_REPLY_BYTES), |_| true)
+                    .unwrap();
             assert!(reply.encoded_len() < 4 << 20, "{} bytes", reply.encoded_len());
             told.extend(reply.records.iter().map(|it| (it.event(), it.version)));
             acknowledged = receipt(&reply.receipt, 1).unwrap().0.pop().map(|it| it.1);

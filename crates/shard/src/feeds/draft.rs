@@ -8,15 +8,16 @@ use std::collections::VecDeque;
 use edgeward_cluster::{Instant, View};
 use edgeward_partition::{Claim, RequestKey};
 use edgeward_paxos::PartitionId;
-use edgeward_schema::feed::{MAX_BATCH_PARTITIONS, MAX_REPLY_BYTES};
+use edgeward_schema::feed::{MAX_BATCH_PARTITIONS, reply_bytes};
 use edgeward_store::Party;
-use edgeward_store::feed::{Point, Position, Stretch};
+use edgeward_store::feed::{GroupId, Point, Position, Stretch};
 
 use super::claims::Claims;
 
-/// A consumer may have a batch from every node. Those are about this large together, and each within the bounds.
-const ALL_BATCHES_BYTES: usize = 64 << 20;
-const BATCH_BYTES: (usize, usize) = (256 << 10, MAX_REPLY_BYTES / 16 * 15);
+/// A consumer may have a batch from every node. Together those are about as large as so many replies.
+const FULL_BATCHES: usize = 16;
+/// In a larger cluster they get no smaller.
+const MOST_SHARES: usize = 256;
 /// What a record takes in the API beyond its stored size and its partition's name: above all, its IDs are text there.
 const RECORD_BYTES: usize = 64;
 
@@ -29,6 +30,7 @@ pub(super) struct Draft {
     poll: Option<RequestKey>,
     stretches: Stretches,
     bytes: usize,
+    room: usize,
     begun_at: Instant,
     /// The partitions that have more, each with where its last stretch ends.
     short: VecDeque<(PartitionId, Position)>,
@@ -87,17 +89,18 @@ impl Draft {
     /// The partition's records end at `last`. Returns whether there was room, and is closed if not.
     pub(super) fn add(
         &mut self,
-        poll: RequestKey,
+        (poll, group): (RequestKey, GroupId),
         (id, last): (PartitionId, Point),
         (party, stretch, claim): (Party, Stretch, Claim),
         view: View,
     ) -> bool {
-        let nodes = view.topology().zones().iter().map(|it| it.nodes.len()).sum::<usize>();
-        let room = (ALL_BATCHES_BYTES / nodes.max(1)).clamp(BATCH_BYTES.0, BATCH_BYTES.1);
         let bytes = stretch.size() + stretch.count() * (party.name.len() + RECORD_BYTES);
         if self.is_empty() {
             (self.poll, self.begun_at) = (Some(poll), view.now());
-        } else if self.bytes + bytes > room {
+            let nodes = view.topology().zones().iter().map(|it| it.nodes.len()).sum::<usize>();
+            let most = reply_bytes(&view.catalog().feeds, group);
+            self.room = (most * FULL_BATCHES / nodes.clamp(1, MOST_SHARES)).min(most / 16 * 15);
+        } else if self.bytes + bytes > self.room {
             self.is_closed = true;
             return false;
         }
@@ -108,7 +111,7 @@ impl Draft {
         self.claims.add(id, claim);
         self.stretches.push((id, party, stretch));
         self.bytes += bytes;
-        self.is_closed = self.bytes >= room || self.stretches.len() == MAX_BATCH_PARTITIONS;
+        self.is_closed = self.bytes >= self.room || self.stretches.len() == MAX_BATCH_PARTITIONS;
         true
     }
 

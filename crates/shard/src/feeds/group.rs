@@ -337,7 +337,7 @@ impl Group {
             Some((read, _)) if !read.1.is_empty() => {
                 let (size, last) =
                     (read.1.size(), backlogs.last(id).unwrap_or(read.1.through.point));
-                if self.draft.add(key, (id, last), read, view) {
+                if self.draft.add((key, self.id), (id, last), read, view) {
                     backlogs.on_lent(id, size);
                     if let Some(since) = self.ready.remove(&id) {
                         self.lent.insert(id, Lent { since, read: (view.agreed_ms(), last) });

@@ -173,3 +173,22 @@ async fn backups_trails_and_imports_go_by_the_clusters_time() {
         assert!(is_the_clusters(time), "{it}");
     }
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_recorder_that_is_behind_gets_larger_batches_than_other_consumers() {
+    let cluster = TestCluster::running(1, &[]);
+    let (client, root) = (cluster.client().await, cluster.location());
+    let admin = admin(&client);
+    let recorder = Recorder::start(&admin, &root, "local").await.unwrap();
+    for _ in 0..30 {
+        client.partition("local", "hot").put("k", vec![7; 550_000]).await.unwrap();
+    }
+    let mut feed = client.feed("local", recorder.describe().0);
+    // A batch that is not acknowledged comes again. One may be cut short while its pages are read.
+    for _ in 0..100 {
+        if feed.next().await.unwrap().len() > 20 {
+            return;
+        }
+    }
+    panic!("no batch had more than 11 MB");
+}
