@@ -217,7 +217,8 @@ impl Ruins {
         if self.numbers().is_empty() {
             return Ok(());
         }
-        let unsaved = unsaved_keyspaces(admin, zone, &editions(admin, holdings).await?);
+        let keyspaces = editions(admin, holdings).await?;
+        let mut unsaved = unsaved_keyspaces(admin, zone, &keyspaces);
         let advice = (!unsaved.is_empty()).then(|| {
             format!(
                 " It is rebuilt for all keyspaces at once, and no backup is of {}: first give one of each \
@@ -231,6 +232,8 @@ impl Ruins {
              named, and starts again with no keys.{} Nothing was changed: add --empty-if-missing to go on",
             advice.unwrap_or_default()
         );
+        // Nodes in other zones know the names of the others.
+        unsaved.retain(|name| keyspaces.iter().any(|(it, _)| it.name == *name && it.f_z == 0));
         for given in holdings.all.iter().filter(|_| !unsaved.is_empty()) {
             if let Some(Backup { place, manifest }) = given.newest_beside(&unsaved).await? {
                 bail!(

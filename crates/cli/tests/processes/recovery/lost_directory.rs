@@ -57,11 +57,8 @@ async fn lose_one_of_two(gone: &str) {
     .unwrap();
     let [home, away] = [issue(&outside, "local", HOUR).await, issue(&inside, "local", HOUR).await];
     let (local, game) = (cluster.back_up("local", ""), cluster.back_up("game", ""));
-    try_join_all(
-        here.iter().chain(&young).chain([&home]).map(|it| it.put("gold", "2").into_future()),
-    )
-    .await
-    .unwrap();
+    let richer = here.iter().chain(&young).chain([&home]);
+    try_join_all(richer.map(|it| it.put("gold", "2").into_future())).await.unwrap();
     cluster.zone(gone).into_iter().for_each(|node| cluster.pause(node).unwrap());
 
     let restore = format!("lost restore {gone} --confirm {gone} --from {local}");
