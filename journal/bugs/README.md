@@ -137,6 +137,8 @@ Partitions that stopped serving although their disks were there.
 
 ## Answers
 
+- [A retry undid an erasure, and the name then refused new requests](ids-around-an-erasure.md)
+- [A late receipt cancelled keys that were owed, and left the lag growing](a-late-receipt.md)
 - [A thawed leader left writes out of a new feed](a-feed-that-a-thawed-leader-missed.md)
 - [One player's timer replaced another's](two-players-one-timer.md)
 - [A deposed leader gave out cancelled timers and erased values](what-a-deposed-leader-gave.md)
@@ -171,6 +173,7 @@ Writes that applied twice, and answers that were false.
 
 ## Access
 
+- [A deleted value outlasted every purge](deleted-values-under-a-patch.md)
 - [A key that could only read took the backup's changes](a-reading-key-took-a-feed.md)
 Tokens that had ended, and clients that could stop a node.
 
@@ -275,6 +278,7 @@ Backups, restores, imports and lost zones.
 
 - [Nodes with slow clocks could not start on a fresh certificate](a-slow-clock-that-stopped-a-start.md)
 - [Clocks that were ahead for seconds locked every client out for months](certificates-renewed-by-a-wrong-clock.md)
+- [A feed waited for an old edition that it had long read](a-feed-behind-an-old-edition.md)
 - [A founder that died at once stopped the other two](a-founder-that-dies-at-once.md).
 Calls that did not end, and watches that stopped.
 

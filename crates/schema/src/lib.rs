@@ -21,6 +21,7 @@ pub mod marker;
 mod marks;
 pub mod name_index;
 mod player;
+pub mod read_editions;
 mod record;
 mod request;
 pub mod shares;

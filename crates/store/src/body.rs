@@ -226,6 +226,11 @@ impl Body {
         *self.0 == [ERASE, 1]
     }
 
+    /// Whether it holds a [`Write::Erase`].
+    pub fn is_erasure(&self) -> bool {
+        is_erasure(&self.0)
+    }
+
     /// Whether it holds a [`Write::Seal`].
     pub fn is_seal(&self) -> bool {
         self.0.first() == Some(&SEAL)

@@ -212,6 +212,11 @@ impl Stretch {
         self.changes.len() + items.map(|it| it.key.len() + it.value.len() + 16).sum::<usize>()
     }
 
+    /// The keys that a consumer lacks who has its changes, and nothing else.
+    pub fn owed_before_page(&self) -> Owed {
+        self.page.as_ref().map_or(self.through.owed.clone(), |it| Owed::From(it.0.start.clone()))
+    }
+
     /// How many records it has.
     pub fn count(&self) -> usize {
         let mut changes = Cursor(&self.changes);

@@ -324,6 +324,11 @@ impl Leaf {
         self.page_size.map(|_| usize::from(self.patched) + self.removed.len())
     }
 
+    /// Whether its page may have a key that it has not.
+    pub(crate) fn has_removed_any(&self) -> bool {
+        !self.removed.is_empty()
+    }
+
     /// By how much it is smaller than its page, if it notes its changes.
     pub(crate) fn shrinkage(&self) -> usize {
         self.page_size.map_or(0, |it| usize::from(it.get()).saturating_sub(self.size()))

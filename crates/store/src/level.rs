@@ -75,6 +75,11 @@ impl Level {
         self >= Self::FIFTH
     }
 
+    /// Whether an erasure refuses the request IDs up to its own time, in place of those in the spans that it has seen.
+    pub fn dates_erasures(self) -> bool {
+        self >= Self::FIFTH
+    }
+
     /// The reverse of [`Level::new`].
     pub fn number(self) -> u32 {
         u32::from(self.above_first) + 1

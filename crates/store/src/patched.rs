@@ -20,10 +20,10 @@ pub(crate) struct PatchedLeaf {
 }
 
 /// Each save writes the patch again, and its end costs a whole leaf. Their sum is least near this.
-/// Deletes must free room, and only the end of the patch does that.
+/// Only the end of the patch frees room, and lets a purge reach a deleted value.
 fn useful_patch_size(leaf: &Leaf) -> Option<usize> {
     let size = leaf.patch_size().filter(|size| *size < INLINE_BYTES.min(leaf.size() / 3));
-    size.filter(|_| leaf.shrinkage() <= leaf.size() / 32)
+    size.filter(|_| !leaf.has_removed_any() && leaf.shrinkage() <= leaf.size() / 32)
 }
 
 impl PatchedLeaf {

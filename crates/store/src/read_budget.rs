@@ -71,7 +71,8 @@ impl ReadBudget {
         if self.used(0) >= BATCH_BYTES { times.max() } else { None }
     }
 
-    fn used(&self, horizon_ms: u64) -> u64 {
+    /// What is charged for the IDs from that time on, or a little more.
+    pub(crate) fn used(&self, horizon_ms: u64) -> u64 {
         let live = self.batches.iter().filter(|batch| batch.newest_ms >= horizon_ms);
         live.map(|batch| batch.bytes).sum()
     }

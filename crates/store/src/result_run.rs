@@ -158,6 +158,16 @@ impl Run {
         divided
     }
 
+    /// Keeps only the IDs from that time on, and of their outcomes only the refusals.
+    pub(crate) fn refuse_from(&mut self, from_ms: u64) -> Result<(), Damage> {
+        let old = std::mem::take(self);
+        for id in old.receipts.iter().map(Receipt::id).filter(|it| it.issued_ms() >= from_ms) {
+            let (marks, outcome) = old.get(id)?.expect("it has that receipt");
+            self.insert(id, marks, &outcome.and(Err(Rejection::RequestIdExpired)));
+        }
+        Ok(())
+    }
+
     pub(crate) fn forget_before(&mut self, horizon_ms: u64) {
         let old = self.receipts.partition_point(|receipt| receipt.id().issued_ms() < horizon_ms);
         if old > 0 {

@@ -116,6 +116,17 @@ impl Retention {
         self.insert(from, merged, now_ms);
     }
 
+    /// Refuses every ID from before `now_ms`, but leaves `own`'s millisecond as it is, for its result.
+    pub(crate) fn refuse_all_but(&mut self, own: RequestId, now_ms: u64) {
+        let own_ms = own.issued_ms();
+        let is_spared = own_ms < now_ms && !self.has_forgotten(own) && own != RequestId::REPEATABLE;
+        self.refuse(0..now_ms, now_ms);
+        if is_spared {
+            self.ranges[0].start_ms = own_ms + 1;
+            self.insert(0, Range { start_ms: 0, kept_ms: own_ms, end_ms: own_ms + 1 }, now_ms);
+        }
+    }
+
     /// These hold the time of every ID that was recorded or is refused.
     pub(crate) fn issue_times(&self) -> Vec<ops::Range<u64>> {
         self.ranges.iter().map(|range| range.start_ms..range.end_ms).collect()

@@ -139,6 +139,11 @@ impl<'a> Feeder<'a> {
         position.is_none_or(|it| it.point <= self.core.descriptor().version.into())
     }
 
+    /// Whether this generation took the place of one that was lost.
+    pub fn was_lost(&self) -> bool {
+        self.core.descriptor().lost_with.is_some()
+    }
+
     /// Puts the groups' positions in the log, with the catalog's terms. An [`Effect::Backlog`] follows its commit.
     pub fn record(&mut self, update: Update, env: &mut Env) -> Result<(), NotNow> {
         if !self.is_sure || !self.core.leader().has_room(&env.limits().log) {

@@ -19,6 +19,7 @@ use edgeward_topology::NodeId;
 use super::backlogs::Backlogs;
 use super::cover::LINGER;
 use super::draft::Draft;
+use super::latecomers::Latecomers;
 use super::predecessors::Predecessors;
 use crate::partitions::Partitions;
 use crate::traffic::Traffic;
@@ -44,6 +45,7 @@ pub(super) struct Group {
     loans: BTreeMap<u64, (Instant, Vec<PartitionId>)>,
     polls: VecDeque<Waiter>,
     predecessors: Predecessors,
+    latecomers: Latecomers,
     draft: Draft,
     rests_until: Instant,
 }
@@ -78,6 +80,7 @@ impl Group {
             loans,
             polls,
             predecessors: Predecessors::default(),
+            latecomers: Latecomers::default(),
             draft,
             rests_until,
         }
@@ -102,6 +105,7 @@ impl Group {
         self.ready.remove(&id);
         self.acknowledged.remove(&id);
         self.predecessors.forget(id);
+        self.latecomers.forget(id);
     }
 
     /// The partition is led here no more.
@@ -138,7 +142,15 @@ impl Group {
         &mut self.predecessors
     }
 
-    pub(super) fn acknowledge(&mut self, id: PartitionId, position: Position) {
+    pub(super) fn on_receipt(&mut self, (consumer, id): (u64, PartitionId), position: Position) {
+        self.acknowledge(id, self.latecomers.judge((consumer, id), position));
+    }
+
+    fn acknowledge(&mut self, id: PartitionId, position: Position) {
+        if let Some(read_ms) = self.latecomers.on_acknowledged(id, &position) {
+            let lent = self.lent.get_mut(&id).map(|it| &mut it.since);
+            self.ready.get_mut(&id).or(lent).into_iter().for_each(|it| *it = read_ms.max(*it));
+        }
         if self.acknowledged.get(&id) < Some(&position) {
             self.acknowledged.insert(id, position);
         }
@@ -264,6 +276,7 @@ impl Group {
         let poll = self.polls.pop_front().expect("a draft is for the first poll");
         self.rests_until = if has_more { now } else { begun_at + PACE };
         let ids = stretches.iter().map(|(id, ..)| *id).collect();
+        self.latecomers.on_lent(poll.consumer, &stretches);
         self.loans.insert(poll.consumer, (now + poll.lease, ids));
         let batch = Batch { stretches, ..Batch::default() };
         self.answer(poll.key, batch, backlogs.bytes(feed), traffic, view);
@@ -322,14 +335,17 @@ impl Group {
             partitions.run(index, traffic, view, |it, env| {
                 let mut leader = feeder(it, env)?;
                 let read = leader.stretch(reader, came_at, env).transpose()?;
-                Some(
-                    read.map(|(it, claim)| ((leader.party(), it, claim), leader.is_new_to(reader))),
-                )
+                Some(read.map(|(it, claim)| {
+                    (
+                        (leader.party(), it, claim),
+                        leader.is_new_to(reader).then(|| leader.was_lost()),
+                    )
+                }))
             })
         });
         let found = found.transpose()?;
-        if let Some(((party, ..), true)) = &found
-            && !self.predecessors.are_read((self.id, id), party, traffic, view)
+        if let Some(((party, ..), Some(was_lost))) = &found
+            && !self.predecessors.are_read((self.id, id), (party, *was_lost), traffic, view)
         {
             return Ok(());
         }
@@ -356,8 +372,13 @@ impl Group {
     fn take_back(&mut self, ids: Vec<PartitionId>, backlogs: &Backlogs) {
         for id in ids {
             let Some(Lent { since, read: (at, read) }) = self.lent.remove(&id) else { continue };
-            let since = if self.has_acknowledged(id, read) { at } else { since };
-            backlogs.last(id).into_iter().for_each(|last| self.offer(id, last, since));
+            let Some(last) = backlogs.last(id) else { continue };
+            if self.has_acknowledged(id, read) {
+                self.offer(id, last, at);
+            } else {
+                self.latecomers.on_unacknowledged(id, (at, read));
+                self.offer(id, last, since);
+            }
         }
     }
 

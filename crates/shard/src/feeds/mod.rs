@@ -9,6 +9,7 @@ mod claims;
 mod cover;
 mod draft;
 mod group;
+mod latecomers;
 mod leases;
 mod predecessors;
 mod queue;
@@ -106,7 +107,7 @@ impl Feeds {
         };
         for (id, position) in poll.receipt.0 {
             if self.backlogs.on_acknowledged((feed, id), position.point, view) {
-                group.acknowledge(id, position);
+                group.on_receipt((poll.consumer, id), position);
             }
         }
         let lease = ms(poll.lease_ms.into());

@@ -3,7 +3,9 @@
 //! **The rule: a group is given its first records of a partition only once the partitions of that name in earlier
 //! editions have nothing left for it.** Those are sealed, so what one has said of that stays true.
 //!
-//! Each is asked by a poll that has its address. Nothing is asked once the earlier editions have been dropped.
+//! Each is asked by a poll that has its address. Nothing is asked of an edition that has been dropped, or that
+//! the group is [known to have read](edgeward_schema::read_editions), or about a match that was issued since.
+//! A partition that was lost takes no answer for none, since its predecessor may have been lost with it.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -12,6 +14,8 @@ use edgeward_cluster::{Instant, View, ms};
 use edgeward_paxos::PartitionId;
 use edgeward_schema::edition::{number, public_name};
 use edgeward_schema::feed::{Poll, Receipt};
+use edgeward_schema::issued::IssuedName;
+use edgeward_schema::read_editions::has_read;
 use edgeward_schema::{Address, Answer, Failure, Operation, Request};
 use edgeward_store::Party;
 use edgeward_store::feed::GroupId;
@@ -38,6 +42,7 @@ struct Entry {
     /// The one that has yet to answer.
     asked: Option<u64>,
     asks_at: Instant,
+    was_lost: bool,
 }
 
 impl Predecessors {
@@ -51,22 +56,29 @@ impl Predecessors {
     pub(super) fn are_read(
         &mut self,
         (group, id): (GroupId, PartitionId),
-        Party { keyspace, name }: &Party,
+        (Party { keyspace, name }, was_lost): (&Party, bool),
         traffic: &mut Traffic,
         view: View,
     ) -> bool {
         let catalog = view.catalog();
         let unread = self.entries.get(&id).map_or(0, |it| it.read_below)..number(keyspace);
+        let published_ms = catalog.published_ms(keyspace);
+        if IssuedName::parse(name).is_some_and(|it| (1..=it.id.issued_ms()).contains(&published_ms))
+        {
+            return true;
+        }
         let is_unread = |it: &&String| {
             public_name(it) == public_name(keyspace)
                 && unread.contains(&number(it))
                 && catalog.is_sealed(it)
+                && !has_read(group, it, catalog)
         };
         let editions = catalog.keyspaces.keys().take_while(|_| !unread.is_empty());
         let Some(edition) = editions.filter(is_unread).min_by_key(|it| number(it)) else {
             return true;
         };
         let entry = self.entries.entry(id).or_default();
+        entry.was_lost = was_lost;
         if self.under_way < QUESTIONS_AT_ONCE && entry.asked.is_none() {
             (entry.asked, self.under_way) = (Some(number(edition)), self.under_way + 1);
             let (node, receipt) = (NodeId::NOBODY, Receipt::default());
@@ -98,6 +110,9 @@ impl Predecessors {
         match answer {
             Ok(Answer::Fed(it)) if it.waiting == Some(0) => entry.read_below = asked + 1,
             Err(Failure::NoSuchPartition | Failure::Finished) => entry.read_below = asked + 1,
+            Err(Failure::Unavailable(_) | Failure::TimedOut) if entry.was_lost => {
+                entry.read_below = asked + 1;
+            }
             _ => entry.asks_at = now + ASK_AGAIN_AFTER,
         }
     }

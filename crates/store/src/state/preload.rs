@@ -54,7 +54,13 @@ impl State {
     fn preload(&mut self, command: &[u8], turn: Turn, pages: &mut dyn Pages) -> Result<(), Damage> {
         let is_resident = self.is_resident();
         let (contents, mut pager) = self.parts(pages)?;
-        match CommandView::parse(command) {
+        let command = CommandView::parse(command);
+        if let Some(CommandView::Write { id, body, clock, .. }) = command
+            && crate::body::is_erasure(body)
+        {
+            contents.preload_for_erasure(id, clock, &mut pager)?;
+        }
+        match command {
             // Results leave memory when they are sealed, even if all the keys stay.
             Some(CommandView::Write { id, sender, body, clock, .. }) if is_resident => {
                 contents.preload_results((id, sender), body, clock, &mut pager)

@@ -121,6 +121,39 @@ fn an_erasure_leaves_no_value_in_any_page_and_tells_each_reader_what_it_lost() {
 }
 
 #[test]
+fn an_erasure_refuses_every_earlier_id_and_of_the_later_ones_only_those_that_applied() {
+    const SECRET: &str = "12 Rue Imaginaire";
+    let (mut replica, write) =
+        (Replica::at(Level::FIFTH), actions_only([put("home", SECRET), get("home")]));
+    let now_ms = replica.now_ms;
+    let id = |after_ms: i64, number| RequestId::new(now_ms.saturating_add_signed(after_ms), number);
+    let applied =
+        [id(-60_000, 1), id(-2000, 1), id(-5, 1), id(5000, 1), id(14_000, 1), id(22_000, 1)];
+    for id in applied {
+        replica.write_as(id, &write).unwrap();
+        replica.reopen();
+    }
+    let erase = Write::Erase { even_if_sealed: false };
+    let erased = replica.write_as(id(-2000, 2), &erase);
+    let head = replica.seal().head;
+    let mut all = replica.pages.stored.0.values().map(|it| &it[..]).chain([&head[..]]);
+    assert!(!all.any(|it| it.windows(SECRET.len()).any(|it| it == SECRET.as_bytes())));
+    drop(all);
+    replica.reopen();
+    let lost_on_their_way = [id(-3_600_000, 2), id(-30_000, 2), id(-1, 2)];
+    for id in applied.into_iter().chain(lost_on_their_way) {
+        assert_eq!(replica.write_as(id, &write), Err(Rejection::RequestIdExpired), "{id:?}");
+    }
+    for id in [id(0, 2), id(5000, 2), id(20_000, 2)] {
+        replica.write_as(id, &actions_only([put("home", "new")])).unwrap();
+    }
+    assert_eq!(
+        (replica.write_as(id(-2000, 2), &erase), replica.value("home")),
+        (erased, Some(text("new")))
+    );
+}
+
+#[test]
 fn a_sealed_partition_is_erased_only_by_a_caller_that_means_it() {
     let mut replica = Replica::fed();
     replica.write(&Write::Seal).unwrap();

@@ -48,13 +48,28 @@ fn a_write_beyond_the_cache_saves_a_sixth_of_its_leaf() {
 #[test]
 fn a_lone_leaf_has_its_patch_in_the_head() {
     let mut replica = filled(Level::FOURTH, 120);
-    replica.act([put(&key(7), "new"), delete(&key(8)), put("other", "1")]);
+    replica.act([put(&key(7), "new"), put("other", "1")]);
     let sealed = replica.seal();
     assert_eq!((sealed.added, sealed.removed), (vec![], vec![]));
     replica.reopen();
-    let values = [&key(6), &key(7), &key(8), "other"].map(|key| replica.value(key));
-    assert_eq!(values, [Some(vec![1; 200].into()), Some(text("new")), None, Some(text("1"))]);
+    let values = [&key(6), &key(7), "other"].map(|key| replica.value(key));
+    assert_eq!(values, [Some(vec![1; 200].into()), Some(text("new")), Some(text("1"))]);
     assert_eq!(replica.pages.reads, 2, "one before the seal, and one after it");
+}
+
+#[test]
+fn no_page_keeps_a_value_that_was_deleted_or_has_expired() {
+    let mut replica = filled(Level::FOURTH, 120);
+    let has = |replica: &mut Replica, key: &str| {
+        let head = replica.seal().head;
+        let mut all = replica.pages.stored.0.values().map(|it| &it[..]).chain([&head[..]]);
+        all.any(|it| it.windows(key.len()).any(|it| it == key.as_bytes()))
+    };
+    replica.act([put_for(&key(9), 1000), delete(&key(8))]);
+    assert!(!has(&mut replica, &key(8)) && has(&mut replica, &key(9)));
+    replica.reopen();
+    replica.tick(1000);
+    assert!(!has(&mut replica, &key(9)) && has(&mut replica, &key(7)));
 }
 
 #[test]

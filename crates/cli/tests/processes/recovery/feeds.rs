@@ -13,6 +13,7 @@ use serde_json::Value as Json;
 use super::in_place::give;
 use super::issued::{HOUR, issue};
 use super::printed;
+use super::whole::WHOLE;
 use crate::support::{PATIENCE, TestCluster, until};
 
 /// Each partition's records without repeats, which must be in order.
@@ -442,4 +443,75 @@ async fn a_lone_partition_that_is_behind_fills_its_batches() {
         feed.ack();
     }
     assert!((2..=7).contains(counts.iter().max().unwrap()), "{counts:?}");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_late_receipt_cancels_no_keys_that_a_later_batch_still_owed() {
+    let cluster = TestCluster::running(1, &[]);
+    cluster.run("keyspace alter local --feed index");
+    let client = cluster.client().await;
+    let guild = client.partition("local", "guild");
+    guild.put("sword", "1").await.unwrap();
+    cluster.run("erase local/guild --no-backups");
+    let consumer = || client.feed("local", "index").lease(Duration::from_millis(100));
+    let mut slow = consumer();
+    assert_eq!(slow.next().await.unwrap().last().unwrap().event(), Event::State);
+    for _ in 0..5 {
+        guild.put("map", vec![b'x'; 1 << 20]).await.unwrap();
+    }
+    let later = consumer().next().await.unwrap();
+    assert_eq!(later.last().unwrap().event(), Event::Change);
+    slow.ack();
+    Told::default().by(&mut slow.lease(PATIENCE), |it| it.has_state("guild")).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_late_receipt_shortens_the_lag() {
+    let cluster = TestCluster::running(1, &[]);
+    cluster.run("keyspace alter local --feed slow");
+    let client = cluster.client().await;
+    let (ada, mut feed) = (
+        client.partition("local", "ada"),
+        client.feed("local", "slow").lease(Duration::from_millis(1)),
+    );
+    ada.put("gold", "1").await.unwrap();
+    let lag_ms = async || {
+        let backlogs = client.feed("local", "slow").backlogs().await.unwrap();
+        backlogs.iter().map(|it| it.1.lag_ms).max().unwrap()
+    };
+    let lags_by = async |least_ms| {
+        while lag_ms().await < least_ms {
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
+    };
+    lags_by(2000).await;
+    let asked_at = Instant::now();
+    feed.next().await.unwrap();
+    ada.put("gold", "2").await.unwrap();
+    lags_by(lag_ms().await + 200).await;
+    feed.ack();
+    feed.next().await.unwrap();
+    assert!(u128::from(lag_ms().await) < asked_at.elapsed().as_millis() + 1000);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_old_edition_that_has_been_read_holds_up_no_name_while_its_zone_is_dark() {
+    let cluster = TestCluster::running(3, &[]);
+    cluster.run("keyspace alter local --feed audit");
+    let (client, far) = (cluster.client_at("z0-s0").await, cluster.client_at("z2-s0").await);
+    client.partition("local", "bob").put("gold", "1").await.unwrap();
+    let backup = cluster.back_up("local", "");
+    far.partition("local", "ada").put("gold", "1").await.unwrap();
+    cluster.run(&format!("restore {backup} {WHOLE}"));
+    let everywhere = cluster.client().await;
+    let mut feed = everywhere.feed("local", "audit");
+    let is_read = |it: &Told| it.has_state("bob") && it.events("ada").contains(&Event::Replaced);
+    Told::default().by(&mut feed, is_read).await;
+    feed.close().await;
+    cluster.until_logged_by_any("a group has read a replaced edition");
+    cluster.zone("z2").into_iter().for_each(|node| cluster.kill(node).unwrap());
+    client.partition("local", "ada").put("gold", "2").await.unwrap();
+    Told::default()
+        .by(&mut client.feed("local", "audit").zones(["z0"]), |it| !it.of("ada").is_empty())
+        .await;
 }
