@@ -109,7 +109,7 @@ A node counted from when it first led a partition, and nobody counted one that h
 | Fail while any node is silent | One dead node would then raise the backup's alert for as long as it is away. Not built |
 | **The state keeps each group's time, and a node says whom it can vouch for** | Built, in [`feeds/cover`](../crates/shard/src/feeds/cover.rs) |
 
-The lag may now say 10 s too much after a move, and is unknown for 10 s after a start, and while any partition has no leader. The gauge then keeps its last value.
+The lag may now say 10 s too much after a move, and is unknown for 10 s after a start, and while any partition has no leader. The gauge then keeps its last value. That is right, since it is a time up to which all is saved, and its alert is on that time's age.
 
 ## A match that ended unwritten
 

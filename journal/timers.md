@@ -54,4 +54,9 @@ An idle partition gives a silent leader 6 to 7.5 s to come back, and only a lead
 | with the note, if each has had timers for 20 s | 13 | 601 | 989 |
 
 We had expected the second row to improve too. The likely cause is that followers apply slots late, and so have not seen a first timer that was just set.
-Next to try: look in the unapplied slots too, and keep the note in the partition's row, since a restart forgets it.
+It was: a follower now looks in its unapplied slots too, and [keeps the note in its row](bugs/timers-beside-a-dead-leader.md). That was not measured again.
+
+## The caller's clock
+
+A caller whose clock is behind gets a short delay. To count from the node's time would give each attempt another key, so a retry would be another write, or a second timer.
+It would also lengthen the delay by however long the retries took. The time is the request's own, the worker is told it as `due_ms`, and no timer comes before it. So we left this as it is.

@@ -173,6 +173,7 @@ Writes that applied twice, and answers that were false.
 
 ## Access
 
+- [`erase` succeeded beside a fork that kept the values](an-erasure-beside-a-fork.md)
 - [A deleted value outlasted every purge](deleted-values-under-a-patch.md)
 - [A key that could only read took the backup's changes](a-reading-key-took-a-feed.md)
 Tokens that had ended, and clients that could stop a node.
@@ -210,6 +211,7 @@ Tokens that had ended, and clients that could stop a node.
 - [`lost restore` made a live zone drop the unread changes of outlived matches](an-outlived-match-left-its-registry.md)
 - [A rebuilt directory forgot a keyspace whose backup was at hand](a-rebuild-that-forgot-a-keyspace.md)
 - [Erased values stayed in what a recorder keeps beyond its time](erased-values-in-a-recorders-base.md)
+- [A feed is not told of the matches that end with a lost zone](matches-that-end-untold.md). Open.
 - [An erasure waited for a restore that nothing makes](an-erasure-that-waited-for-a-restore.md)
 - [A restore that stopped while sealing refused clients until somebody noticed](a-restore-that-stopped-while-sealing.md)
 - [A write applied twice across a whole restore](an-id-that-was-ahead-of-a-restore.md)
@@ -278,6 +280,7 @@ Backups, restores, imports and lost zones.
 
 - [Nodes with slow clocks could not start on a fresh certificate](a-slow-clock-that-stopped-a-start.md)
 - [Clocks that were ahead for seconds locked every client out for months](certificates-renewed-by-a-wrong-clock.md)
+- [A timer was 8 s late when its leader died](timers-beside-a-dead-leader.md)
 - [A feed waited for an old edition that it had long read](a-feed-behind-an-old-edition.md)
 - [A founder that died at once stopped the other two](a-founder-that-dies-at-once.md).
 Calls that did not end, and watches that stopped.

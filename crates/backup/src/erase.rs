@@ -26,6 +26,8 @@ pub struct Erased {
     /// The backups in those locations that are of another cluster's keyspace of that name, and so heed no note.
     /// For one that may be, it has why its manifest cannot be read.
     pub foreign: Vec<String>,
+    /// The forked copies of those partitions, which nothing changes until they are released.
+    pub forks: Vec<String>,
 }
 
 /// It may be run again. That erases what has been written since, unless it has the same `id`.
@@ -70,7 +72,9 @@ pub async fn erase(
     let is_known =
         editions_of(admin, keyspace).await?.iter().all(|it| editions.contains(&it.edition));
     ensure!(is_known, "a restore has replaced {keyspace} meanwhile: run this again");
-    Ok(Erased { editions, foreign })
+    let forks =
+        crate::forks::of_names(admin, keyspace, names).await.context("cannot look for forks")?;
+    Ok(Erased { editions, foreign, forks })
 }
 
 /// Fails while a restore is filling one.

@@ -198,3 +198,21 @@ impl Source<'_> {
         Ok(seen.records.pop().and_then(|it| Remnant::of(self.node, &it)))
     }
 }
+
+/// The forked copies of these partitions in any edition of a keyspace, on the nodes that answer.
+pub(crate) async fn of_names(
+    admin: &Admin,
+    keyspace: &str,
+    wanted: &BTreeSet<Bytes>,
+) -> Result<Vec<String>> {
+    let mut found = Vec::new();
+    for (node, stats) in all_stats(admin).await {
+        let editions = stats.unwrap_or_default().forked.into_keys();
+        for edition in BTreeSet::from_iter(editions.filter(|it| public_name(it) == keyspace)) {
+            let forked =
+                names(admin, &edition, node).await?.into_iter().filter(|it| wanted.contains(it));
+            found.extend(forked.map(|it| format!("{edition}/{} on n{node}", it.escape_ascii())));
+        }
+    }
+    Ok(found)
+}

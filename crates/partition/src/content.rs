@@ -68,6 +68,7 @@ impl Content {
         };
         let mut marks = Marks::default();
         marks.set(Mark::Wrong, row.is_wrong);
+        marks.set(Mark::HasTimers, row.has_timers);
         Self { through: row.through, head, marks, ..Self::default() }
     }
 

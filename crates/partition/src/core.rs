@@ -328,6 +328,8 @@ impl Core {
             is_wrong: self.content.has(Mark::Wrong),
             is_forked: self.replica.acceptor().is_forked() && !self.content.has(Mark::MayBeGivenUp),
             debts: self.replica.acceptor().carried_debts().collect(),
+            has_timers: self.content.has(Mark::HasTimers)
+                && env.view().catalog().level.saves_timer_marks(),
         };
         env.disk().set(Item::Row, Some(encode(&row)));
     }

@@ -20,7 +20,7 @@ pub(crate) enum Mark {
     MayBeGivenUp = 128,
     /// Something in the partition has changed since it was saved.
     Unsaved = 256,
-    /// It has been seen to have a timer, which only a leader lends. A restart forgets that.
+    /// It has been seen to have a timer, which only a leader lends.
     HasTimers = 512,
     /// An earlier run heard of its generation's end, and did not judge it.
     EndedBeforeStart = 1024,

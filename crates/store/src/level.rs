@@ -80,6 +80,11 @@ impl Level {
         self >= Self::FIFTH
     }
 
+    /// Whether a replica saves that it has seen a timer, so that after a restart it waits for no silent leader.
+    pub fn saves_timer_marks(self) -> bool {
+        self >= Self::FIFTH
+    }
+
     /// The reverse of [`Level::new`].
     pub fn number(self) -> u32 {
         u32::from(self.above_first) + 1

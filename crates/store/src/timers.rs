@@ -9,7 +9,7 @@ use std::borrow::Cow;
 
 use bytes::Bytes;
 
-use crate::body::{ActionView, PutView, WriteView};
+use crate::body::{ActionView, PutView, WriteView, own_part};
 use crate::{Item, RequestId, Sender};
 
 /// How every timer's key begins.
@@ -73,6 +73,11 @@ pub(crate) fn as_shared(body: &[u8], id: RequestId, sender: Option<Sender>) -> C
         }
     }
     shared
+}
+
+pub(crate) fn is_set_by(body: &[u8]) -> bool {
+    let sets = |it: &ActionView| matches!(it, ActionView::Put(put) if put.key.starts_with(PREFIX.as_bytes()));
+    WriteView::steps(own_part(body)).1.iter().any(sets)
 }
 
 /// The place in a timer's key where its request's ID is spelt.

@@ -101,6 +101,7 @@ fn saved() -> Tables {
         is_wrong,
         is_forked: false,
         debts: Vec::new(),
+        has_timers: false,
     };
     let key = |table| (table, id.to_bytes().to_vec());
     let pages = added.into_iter().map(|(page, bytes)| (page_key(page), bytes));

@@ -71,6 +71,7 @@ fn replay_over(head: fn() -> Result<Option<Bytes>, Error>, record: Record) -> Re
         is_wrong,
         is_forked: false,
         debts: Vec::new(),
+        has_timers: false,
     };
     let reader = OneRow(row, head);
     let (mut replay, _) = Replay::new(member(ME), &reader, |_| Ok(()), SmallRng::seed_from_u64(0))?;

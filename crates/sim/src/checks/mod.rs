@@ -15,6 +15,7 @@ mod matches;
 mod names;
 mod recovery;
 mod remains;
+mod removals;
 mod replaced;
 mod shadow;
 mod steps;
@@ -81,6 +82,7 @@ pub(crate) struct Checks {
     pub(crate) hosts: hosts::Hosts,
     pub(crate) matches: matches::Matches,
     pub(crate) names: names::Names,
+    pub(crate) removals: removals::Removals,
     pub(crate) replaced: replaced::Replaced,
     pub(crate) trades: trades::Trades,
     /// Whether a story has gone beyond the tolerance on purpose, so that a log may have two histories.
@@ -101,6 +103,7 @@ impl Checks {
             hosts: hosts::Hosts::new(plan),
             matches: matches::Matches::default(),
             names: names::Names::default(),
+            removals: removals::Removals::default(),
             replaced: replaced::Replaced::default(),
             trades: trades::Trades::default(),
             may_fork: false,

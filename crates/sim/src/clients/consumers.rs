@@ -152,6 +152,7 @@ impl Cluster {
         say!(self, "request {} to {via}: {:?}", ticket.0, request.operation);
         self.consumers.polls.insert(ticket, Some(number));
         self.agenda.after(u64::from(request.timeout_ms) * MS + SECOND, Event::GiveUpPoll(ticket));
+        self.checks.removals.asked(ticket, &request, self.agenda.now());
         self.checks.answers.asked(via, ticket, &request, self.agenda.now());
         self.input(via, Input::Request(ticket, request))
     }

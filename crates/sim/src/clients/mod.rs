@@ -165,6 +165,7 @@ impl Cluster {
         self.checks.replaced.asked(ticket, partition, &request.operation, &catalog);
         self.checks.editions.asked(&request.operation);
         self.clients.attempts.insert(ticket, (number, now));
+        self.checks.removals.asked(ticket, &request, now);
         self.checks.answers.asked(node, ticket, &request, now);
         if let (Operation::Trade(trade), true) = (&request.operation, self.plan.has_trades) {
             self.checks.trades.asked(ticket, trade, now);
@@ -193,6 +194,7 @@ impl Cluster {
             told.take_erasure();
         }
         self.checks.answers.answered(node, ticket, &response, self.agenda.now())?;
+        self.checks.removals.answered(ticket, &response, self.agenda.now())?;
         if self.end_poll(ticket, Some(&response))? {
             return Ok(());
         }

@@ -84,6 +84,28 @@ fn idle_partitions_share_a_pre_vote_and_are_led_within_ten_seconds() -> Result<(
 
 #[test]
 fn an_idle_partition_that_has_a_timer_does_not_wait_for_its_leader() -> Result<(), Violation> {
+    loses_its_leader_with_a_timer(|cluster| cluster.wait(60_000))
+}
+
+#[test]
+fn nor_does_one_whose_first_timer_has_only_just_been_set() -> Result<(), Violation> {
+    loses_its_leader_with_a_timer(|cluster| cluster.wait(300))
+}
+
+#[test]
+fn nor_does_one_whose_followers_have_restarted_since() -> Result<(), Violation> {
+    loses_its_leader_with_a_timer(|cluster| {
+        cluster.wait(300_000)?;
+        [NodeId(1), NodeId(2)].into_iter().try_for_each(|node| {
+            cluster.inflict_for(Harm::Kill.on(node), 20);
+            cluster.wait(10_000)
+        })
+    })
+}
+
+fn loses_its_leader_with_a_timer(
+    meanwhile: fn(&mut Cluster) -> Result<(), Violation>,
+) -> Result<(), Violation> {
     let mut cluster = led_by_one([1, 3, 1], Tolerance::LOCAL)?;
     let address = Address::new(cluster.address(0).keyspace().clone(), "crafter".into());
     let key = timers::key("craft", 0, (RequestId(0), 0));
@@ -91,7 +113,7 @@ fn an_idle_partition_that_has_a_timer_does_not_wait_for_its_leader() -> Result<(
     let set =
         cluster.identify(&Write::Transaction(Transaction { conditions: Vec::new(), actions }));
     let call = cluster.begin_asking(None, LEADER, &address, set);
-    cluster.wait(60_000)?;
+    meanwhile(&mut cluster)?;
     assert!(matches!(cluster.answer_to(call), Some(Ok(_))));
     let leads = |cluster: &Cluster, node| {
         cluster.node(node).and_then(|it| it.replica(address.id())?.leader()).is_some()

@@ -305,3 +305,13 @@ fn a_trades_part_tells_how_many_versions_passed_while_it_held_its_keys() {
     replica.act([put("c", "1")]);
     assert_eq!(Vec::from_iter(replica.peek(FAST).0.iter().map(|it| it.held_for)), [0, 0, 2, 0]);
 }
+
+#[test]
+#[should_panic(expected = "it waits for the group")]
+fn open_bug_a_deleted_partition_retires_beside_a_group_that_nobody_reads() {
+    let mut replica = Replica::fed();
+    replica.write(&Write::DeletePartition).unwrap();
+    replica.consume(FAST);
+    replica.tick(100 * RETENTION_MS);
+    assert!(replica.state.retirement_ms(RETENTION_MS).is_some(), "it waits for the group");
+}

@@ -37,7 +37,7 @@ impl Run for Args {
         let roots = self.backups.iter().map(|it| Place::open(it)).collect::<Result<Vec<_>>>()?;
         let client = self.once.connect(options.connect()).await?;
         let admin = Admin::new(client, Pace::default(), progress::of_partitions());
-        let Erased { editions, foreign } =
+        let Erased { editions, foreign, forks } =
             edgeward_backup::erase(&admin, (keyspace, &names), &roots, self.once.id()).await?;
         if let Some(first) = foreign.first() {
             eprintln!(
@@ -45,14 +45,19 @@ impl Run for Args {
                 foreign.len()
             );
         }
+        for fork in &forks {
+            eprintln!(
+                "warning: the fork of {fork} still has its values: see `edgeward forks --help`"
+            );
+        }
         let count = names.len();
         match output.is_json {
             true => {
                 output
-                    .line(json!({ "erased": count, "editions": editions, "foreign": foreign }))?;
+                    .line(json!({ "erased": count, "editions": editions, "foreign": foreign, "forks": forks }))?;
             }
             false => output.line(format!("Erased {count} partitions of {keyspace}."))?,
         }
-        Ok(foreign.is_empty())
+        Ok(foreign.is_empty() && forks.is_empty())
     }
 }

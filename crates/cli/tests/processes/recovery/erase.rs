@@ -150,3 +150,23 @@ fn an_erasure_needs_admin_access_and_a_word_on_backups() {
     cluster.refused(&format!("erase local/{} --no-backups", "x".repeat(257)), "256 bytes");
     assert!(run(&cluster, 0, "edgeward get local/ada home").contains("first"));
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_erasure_names_a_fork_that_it_cannot_reach_and_does_not_succeed() {
+    let cluster = TestCluster::running(3, &[]);
+    let ada = cluster.client_at("z2-s0").await.partition("local", "ada");
+    ada.put("gold", "1").await.unwrap();
+    let backup = cluster.back_up("local", "");
+    ada.put("home", secret(1, 40)).await.unwrap();
+    cluster.zone("z2").into_iter().for_each(|node| cluster.kill(node).unwrap());
+    cluster.run(&format!("lost restore z2 --from {backup} --confirm z2"));
+    cluster.start_and_wait();
+    until("the zone keeps its copy as a fork", || {
+        let forks = cluster.operator("forks list").output().unwrap();
+        String::from_utf8_lossy(&forks.stdout).contains("ada")
+    });
+    let erased = cluster.operator("erase local/ada --no-backups").output().unwrap();
+    let said = String::from_utf8_lossy(&erased.stderr);
+    assert!(!erased.status.success() && said.contains("the fork of local/ada on n"), "{erased:?}");
+    assert_eq!(cluster.run("erase local/bob --no-backups")["erased"], 1);
+}
