@@ -111,6 +111,7 @@ var scenes = []scene{
 	{"shared-host", (*Director).sharedHost},
 	{"keyspace-drop", (*Director).keyspaceDrop},
 	{"renew-all", (*Director).renewAll},
+	{"thawed", (*Director).thawed},
 }
 
 // These are played only when they are named, since each needs a run that is set up for it.

@@ -54,19 +54,27 @@ func startFeeds(r *Run) (func(), error) {
 	}, nil
 }
 
-// followNodes also finds the nodes that scenes add.
 func (c *consumers) followNodes(keyspaces []string) {
-	for known := map[uint32]bool{}; !c.stopped.Load(); time.Sleep(time.Second) {
+	c.forEachNode(&c.stopped, func(node uint32) {
+		for lane := range 2 * len(keyspaces) {
+			request := &pb.FeedRequest{Keyspace: keyspaces[lane/2], Group: feedGroup, Consumer: uint64(lane % 2), Node: node}
+			c.working.Go(func() { c.follow(request, rand.New(rand.NewPCG(c.Seed, rand.Uint64()))) })
+		}
+	})
+}
+
+// forEachNode also finds the nodes that scenes add, until it is stopped.
+func (r *Run) forEachNode(stopped *atomic.Bool, begin func(node uint32)) {
+	for known := map[uint32]bool{}; !stopped.Load(); time.Sleep(time.Second) {
 		topology := &pb.Topology{}
-		if c.Nodes[rand.IntN(len(c.Nodes))].Ask(client.Cluster+"GetTopology", &pb.GetTopologyRequest{}, topology) != nil {
+		if r.Nodes[rand.IntN(len(r.Nodes))].Ask(client.Cluster+"GetTopology", &pb.GetTopologyRequest{}, topology) != nil {
 			continue
 		}
 		for _, zone := range topology.Zones {
 			for _, site := range zone.Sites {
 				for _, node := range site.Nodes {
-					for lane := 0; lane < 2*len(keyspaces) && !known[node.Id]; lane++ {
-						request := &pb.FeedRequest{Keyspace: keyspaces[lane/2], Group: feedGroup, Consumer: uint64(lane % 2), Node: node.Id}
-						c.working.Go(func() { c.follow(request, rand.New(rand.NewPCG(c.Seed, rand.Uint64()))) })
+					if !known[node.Id] {
+						begin(node.Id)
 					}
 					known[node.Id] = true
 				}

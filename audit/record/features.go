@@ -140,3 +140,12 @@ type Stretch struct {
 	Records      []*pb.FeedRecord
 	Acknowledged bool
 }
+
+// Timer is what clients saw of one.
+type Timer struct {
+	Partition string
+	// IsConfirmed says that its setting was acknowledged.
+	IsConfirmed bool
+	// RemovedAt is when its removal was answered, and LastAskedAt when the last call began that was given it.
+	RemovedAt, LastAskedAt time.Duration
+}
