@@ -70,7 +70,7 @@ A group that slept through two restores got all eight names of the last edition 
 
 - A deleted partition retires only once every group has heard of it. A group that nobody reads keeps names, and the drop of an old edition stops and names it.
   To let either go on unasked would lose records with no `gap` to say so.
-- A lost zone takes the changes that no consumer had yet.
+- A lost zone takes the changes that no consumer had yet. [A gap](bugs/a-lost-zone-left-no-gap.md) says so.
 
 ## A continuous backup
 

@@ -205,6 +205,7 @@ Tokens that had ended, and clients that could stop a node.
 
 ## Recovery
 
+- [A lost zone took a group's unread changes, with no gap](a-lost-zone-left-no-gap.md)
 - [A restore in place kept a pin that the backup lacked](a-pin-that-outlasted-a-restore.md)
 - [An old schedule's complete backups were refused when they were needed](a-backup-that-named-no-edition.md)
 - [A schedule deleted another's backups](a-schedule-that-pruned-another.md)

@@ -44,18 +44,16 @@ pub enum Reach {
     Withheld,
 }
 
-/// The most that a consumer of this group is sent at once. `edgeward backup follow` names its groups like `backup-9f2c41d7`.
+/// The most that a consumer of this group is sent at once.
 pub fn reply_bytes(feeds: &BTreeMap<String, Feed>, group: GroupId) -> usize {
-    let is_recorders = |name: &str| {
-        name.strip_prefix("backup-")
-            .is_some_and(|it| it.len() == 8 && it.bytes().all(|it| it.is_ascii_hexdigit()))
-    };
+    if is_recorders(feeds, group) { MAX_RECORDED_BYTES } else { MAX_REPLY_BYTES }
+}
+
+/// Whether it is a group of `edgeward backup follow`, which names those like `backup-9f2c41d7`.
+pub fn is_recorders(feeds: &BTreeMap<String, Feed>, group: GroupId) -> bool {
+    let is_drawn = |it: &str| it.len() == 8 && it.bytes().all(|it| it.is_ascii_hexdigit());
     let mut all = feeds.values().flat_map(|it| &it.groups);
-    if all.any(|(name, id)| *id == group && is_recorders(name)) {
-        MAX_RECORDED_BYTES
-    } else {
-        MAX_REPLY_BYTES
-    }
+    all.any(|(name, id)| *id == group && name.strip_prefix("backup-").is_some_and(is_drawn))
 }
 
 impl Default for Feed {

@@ -212,6 +212,11 @@ impl Stretch {
         self.changes.len() + items.map(|it| it.key.len() + it.value.len() + 16).sum::<usize>()
     }
 
+    /// For the first of a generation that began at `version`, after a loss. That took the group's position, too.
+    pub fn begin_with_loss(&mut self, version: Version) {
+        self.gap = Some((Version(0), self.gap.map_or(version.into(), |it| it.1)));
+    }
+
     /// The keys that a consumer lacks who has its changes, and nothing else.
     pub fn owed_before_page(&self) -> Owed {
         self.page.as_ref().map_or(self.through.owed.clone(), |it| Owed::From(it.0.start.clone()))

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use edgeward_cluster::{Instant, View};
 use edgeward_paxos::Ballot;
 use edgeward_schema::Answer;
-use edgeward_schema::feed::Batch;
+use edgeward_schema::feed::{Batch, is_recorders};
 use edgeward_schema::issued::is_registry;
 use edgeward_store::feed::{GroupId, Position, Stretch, Terms, Update, pin_in};
 use edgeward_store::timers::{Search, Sight};
@@ -117,7 +117,14 @@ impl<'a> Feeder<'a> {
         }
         let stretch = self.core.with_state(env, |state, pages| state.stretch(reader, pages));
         residency::give_back_if_crowded(self.core, env);
-        Ok(stretch.ok_or(NotNow::Reading)?.map(|it| (it, claim)))
+        let Some(mut stretch) = stretch.ok_or(NotNow::Reading)? else { return Ok(None) };
+        // A trail needs no gap: it knows how far it had come, and that the restore has no version before it.
+        if (self.was_lost() && self.is_new_to(reader) && !stretch.is_empty())
+            && !is_recorders(&env.view().catalog().feeds, reader.0)
+        {
+            stretch.begin_with_loss(self.core.descriptor().version);
+        }
+        Ok(Some((stretch, claim)))
     }
 
     /// See [`State::timers`]. A poll waits for long, and a timer may have been cancelled meanwhile, so the claim is for now.

@@ -536,6 +536,14 @@ async fn told_after_a_lost_zone() -> (Told, String) {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_gap_names_the_changes_that_were_lost_with_a_zone() {
+    let (told, _) = told_after_a_lost_zone().await;
+    assert_eq!(told.events("ada"), [Event::Gap, Event::Restored, Event::State]);
+    let gap = told.of("ada")[0];
+    assert!(gap.after < 2 && 2 <= gap.version, "{gap:?}");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 #[should_panic(expected = "its end was never told")]
 async fn open_bug_a_group_is_told_of_a_match_that_ends_with_its_zone() {
     let (told, game) = told_after_a_lost_zone().await;
