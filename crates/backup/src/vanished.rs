@@ -5,8 +5,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use anyhow::Result;
 use bytes::Bytes;
 use edgeward_client::Reason;
+use edgeward_client::api::keyspace::State;
 use edgeward_client::api::list_partitions_response::Entry;
-use edgeward_client::api::{InspectPartitionsRequest, ListPartitionsRequest, Member, topology};
+use edgeward_client::api::{
+    InspectPartitionsRequest, Keyspace, ListPartitionsRequest, Member, topology,
+};
 use futures_util::{StreamExt, stream};
 use tokio::time::timeout;
 
@@ -20,7 +23,19 @@ use crate::survey::ANSWER_WITHIN;
 pub async fn find_vanished(admin: &Admin, disks: &BTreeMap<u32, u32>) -> Result<Option<String>> {
     // Each listing reads the whole directory, so one for each keyspace would take minutes where there are many.
     let all = ListPartitionsRequest { all_keyspaces: true, ..Default::default() };
-    let Listing { mut entries, registries, .. } = admin.list_pages(all).await?;
+    let Listing { mut entries, mut registries, .. } = admin.list_pages(all).await?;
+    // That has only the published editions. What was written off in the others is never restored.
+    for kept in admin.client.editions().await?.into_iter().filter(is_unpublished) {
+        let request =
+            ListPartitionsRequest { keyspace: kept.edition.clone(), ..Default::default() };
+        let listing = admin.list_pages(request).await?;
+        let named = |all: Vec<Entry>| {
+            let held = all.into_iter().filter(|it| !it.members.is_empty());
+            held.map(|it| Entry { keyspace: kept.edition.clone(), ..it })
+        };
+        entries.extend(named(listing.entries));
+        registries.extend(named(listing.registries));
+    }
     let read = async |registry: &Entry| {
         let (keyspace, name) = (registry.keyspace.clone(), registry.partition.clone());
         let request = ListPartitionsRequest { keyspace, registry: name, ..Default::default() };
@@ -60,6 +75,10 @@ pub async fn find_vanished(admin: &Admin, disks: &BTreeMap<u32, u32>) -> Result<
     let silent = answers.filter_map(std::future::ready).next().await;
     let found = silent.or(unread.into_iter().next());
     Ok(found.map(|it| format!("{}/{}", it.keyspace, it.partition.escape_ascii())))
+}
+
+fn is_unpublished(keyspace: &Keyspace) -> bool {
+    !keyspace.edition.is_empty() && keyspace.state() != State::Published
 }
 
 /// Leaves out the partitions that one of their listed members leads. Each node is asked about many at once, and

@@ -71,7 +71,24 @@ fn a_lost_replica_is_trouble_until_its_replacement_is_filled() -> Result<(), Vio
 }
 
 #[test]
-fn a_member_that_a_move_leaves_behind_for_long_is_trouble() -> Result<(), Violation> {
+fn a_change_of_leader_does_not_hide_a_replacement_that_is_being_filled() -> Result<(), Violation> {
+    let mut cluster = with_a_large_partition(50_000)?;
+    let lost = NodeId(2);
+    cluster.wipe(lost);
+    cluster.wait(6000)?;
+    for leader in [NodeId(1), NodeId(0)] {
+        cluster.move_to(0, leader)?;
+        for check in 0..10 {
+            cluster.wait(300)?;
+            assert!(troubles(&cluster) > 0, "at check {check}");
+        }
+    }
+    assert!(cluster.replica(lost, 0).is_none_or(|it| it.acceptor().log().commit().0 == 0));
+    cluster.finish()
+}
+
+#[test]
+fn a_member_that_a_move_leaves_behind_is_trouble_at_once() -> Result<(), Violation> {
     let mut cluster = with_a_large_partition(150_000)?;
     cluster.inflict(Harm::PowerCut.on(NodeId(2)));
     cluster.enlarge(0, 100_000)?;
@@ -85,7 +102,7 @@ fn a_member_that_a_move_leaves_behind_for_long_is_trouble() -> Result<(), Violat
         let counts = statuses(cluster).skip(1).map(|it| it.stats.at_risk);
         counts.map(|it| it.leaderless + it.short_of_replicas).sum::<u64>()
     };
-    assert_eq!((at_the_others(&cluster), troubles(&cluster)), (0, 1));
+    assert_eq!((at_the_others(&cluster), troubles(&cluster)), (1, 2));
     cluster.wait(5000)?;
     assert_eq!(at_the_others(&cluster), 1);
     cluster.settle()?;

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use anyhow::Result;
 use edgeward_client::Client;
 use edgeward_client::api::node_status::Phase;
-use edgeward_client::api::{FinalizeRequest, FinalizeResponse, NodeStatus};
+use edgeward_client::api::{FinalizeRequest, FinalizeResponse, GONE_BACK, Keyspace, NodeStatus};
 use edgeward_topology::{NodeId, Topology};
 use serde_json::json;
 
@@ -43,6 +43,10 @@ pub(super) async fn can_stop(
     let statuses = ask_all(client, &listed).await.into_iter().filter_map(|it| it.status.ok());
     let statuses = Vec::from_iter(statuses);
     let mut obstacles = obstacles(nodes, &statuses, topology);
+    let has_sole_copies = |it: &NodeStatus| it.stats.as_ref().is_some_and(|it| it.sole_copies > 0);
+    if statuses.iter().any(has_sole_copies) {
+        obstacles.extend(lack_heirs(nodes, &statuses, &client.editions().await?, topology));
+    }
     obstacles.extend(need_to_stop_alone(nodes, &statuses).filter(|_| !are_alone));
     output.line(match &obstacles[..] {
         _ if output.is_json => json!({ "obstacles": obstacles }).to_string(),
@@ -121,7 +125,6 @@ fn need_to_stop_alone(nodes: &[NodeId], statuses: &[NodeStatus]) -> Option<Strin
 /// With f_d = 0 a node is a whole group. Another zone stands in for it, or else it hands its data off as it stops.
 fn obstacles_of_lone_members(nodes: &[NodeId], serving: &[&NodeStatus]) -> Vec<String> {
     let is_leaving = |node: u32| nodes.iter().any(|it| u32::from(it.0) == node);
-    let has_heir = serving.iter().any(|it| !is_leaving(it.node) && !it.disk_low);
     let mut obstacles = Vec::new();
     for status in serving.iter().filter(|it| is_leaving(it.node)) {
         let (node, Some(stats)) = (status.node, &status.stats) else { continue };
@@ -130,12 +133,7 @@ fn obstacles_of_lone_members(nodes: &[NodeId], serving: &[&NodeStatus]) -> Vec<S
                 "n{node}: shares partitions of f_d = 0 with n{mate}, so stop one of them at a time."
             ));
         }
-        if stats.sole_copies > 0 && !has_heir {
-            obstacles.push(format!(
-                "n{node}: has the only copy of {} partitions, and no other node can take them.",
-                stats.sole_copies
-            ));
-        } else if stats.sole_copies > MOST_SOLE_COPIES || stats.sole_bytes > MOST_SOLE_BYTES {
+        if stats.sole_copies > MOST_SOLE_COPIES || stats.sole_bytes > MOST_SOLE_BYTES {
             obstacles.push(format!(
                 "n{node}: has the only copy of {} partitions, of about {} MiB, which is more than a \
                  stop has time to hand off. Run `edgeward cluster drain n{node}` first.",
@@ -147,11 +145,46 @@ fn obstacles_of_lone_members(nodes: &[NodeId], serving: &[&NodeStatus]) -> Vec<S
     obstacles
 }
 
+/// A sole copy can go only to an active node that stays, in a zone that its keyspace or its home allows.
+fn lack_heirs(
+    nodes: &[NodeId],
+    statuses: &[NodeStatus],
+    keyspaces: &[Keyspace],
+    topology: &Topology,
+) -> Vec<String> {
+    let id = |it: &NodeStatus| NodeId(it.node as u16);
+    let is_heir = |it: &&NodeStatus| {
+        (it.phase() == Phase::Serving && it.phase_detail != GONE_BACK)
+            && !(it.disk_stalled || it.disk_low || nodes.contains(&id(it)))
+            && topology.is_active(id(it))
+    };
+    let heirs = BTreeSet::from_iter(statuses.iter().filter(is_heir).map(|it| &it.zone));
+    // An empty list is of all zones, as for the cluster's own partitions.
+    let mut places = vec![Vec::new()];
+    for keyspace in keyspaces.iter().filter(|it| it.f_d == 0) {
+        places.extend((keyspace.f_z == 0).then(|| keyspace.zones.clone()));
+        places.extend(keyspace.homes.iter().map(|it| vec![it.zone.clone()]));
+    }
+    let allows = |zones: &[String], zone: &String| zones.is_empty() || zones.contains(zone);
+    places.retain(|zones| !heirs.iter().any(|zone| allows(zones, zone)));
+    let obstacle = |it: &NodeStatus| {
+        let count = it.stats.as_ref().map(|it| it.sole_copies).filter(|count| *count > 0)?;
+        places.iter().any(|zones| allows(zones, &it.zone)).then(|| {
+            format!(
+                "n{}: has the only copy of {count} partitions, and no other node can take them all.",
+                it.node
+            )
+        })
+    };
+    statuses.iter().filter(|it| nodes.contains(&id(it))).filter_map(obstacle).collect()
+}
+
 #[cfg(test)]
 mod tests {
     use edgeward_client::api::Stats;
+    use edgeward_client::api::keyspace::Home;
     use edgeward_local::loopback_addresses;
-    use edgeward_topology::TopologyFile;
+    use edgeward_topology::{NodeState, TopologyFile};
 
     use super::*;
 
@@ -205,6 +238,34 @@ mod tests {
         for stats in [with(20, 700 << 20), with(100_000, 10 << 20)] {
             assert!(!may_stop_beside(&stats, &[0]) && may_stop_beside(&stats, &[1]));
         }
+    }
+
+    /// Of two zones of two nodes, where n0 has sole copies.
+    fn has_heirs(keyspace: &Keyspace, leaving: &[u16], draining: &[u16]) -> bool {
+        let ids = |all: &[u16]| Vec::from_iter(all.iter().copied().map(NodeId));
+        let file = TopologyFile::grid([2, 2, 1], |_, _| 20, loopback_addresses());
+        let topology = Topology::new(file).unwrap();
+        let topology = topology.with_state(&ids(draining), NodeState::Draining).unwrap();
+        let statuses = Vec::from_iter((0..4).map(|node| NodeStatus {
+            node,
+            zone: format!("z{}", node / 2),
+            phase: Phase::Serving.into(),
+            stats: Some(Stats { sole_copies: (node == 0).into(), ..Stats::default() }),
+            ..NodeStatus::default()
+        }));
+        lack_heirs(&ids(leaving), &statuses, std::slice::from_ref(keyspace), &topology).is_empty()
+    }
+
+    #[test]
+    fn a_sole_copy_needs_an_active_heir_where_its_keyspace_and_its_home_allow() {
+        let free = Keyspace::default();
+        let confined = Keyspace { zones: vec!["z0".into()], ..free.clone() };
+        let homes = vec![Home { prefix: "p".into(), zone: "z0".into() }];
+        for bound in [confined, Keyspace { homes, ..free.clone() }] {
+            assert!(has_heirs(&bound, &[0], &[]));
+            assert!(!has_heirs(&bound, &[0, 1], &[]) && !has_heirs(&bound, &[0], &[1]));
+        }
+        assert!(has_heirs(&free, &[0, 1], &[2]) && !has_heirs(&free, &[0, 1], &[2, 3]));
     }
 
     #[test]

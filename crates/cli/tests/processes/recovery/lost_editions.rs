@@ -129,3 +129,24 @@ async fn a_recovery_loads_no_ticket_unasked_whose_item_may_have_arrived_since() 
     cluster.refused(&restore, "local/bob would go back to the middle of a transfer");
     assert_eq!(cluster.run(&format!("{restore} --accept-loss"))["restored"][0]["partition"], "bob");
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn status_names_a_partition_of_a_kept_edition_that_has_lost_every_disk() {
+    let cluster = TestCluster::running(3, &["--no-follow"]);
+    let on = async |site| cluster.client_at(site).await.partition("local", site);
+    on("z0-s0").await.put("gold", "1").await.unwrap();
+    let backup = cluster.back_up("local", "");
+    on("z2-s0").await.put("gold", "1").await.unwrap();
+    cluster.run(&format!("restore {backup} {WHOLE}"));
+    crate::clients::until_well(&cluster);
+    for node in cluster.zone("z2") {
+        cluster.kill(node).unwrap();
+        std::fs::remove_dir_all(cluster.data_folder(node)).unwrap();
+    }
+    cluster.start_and_wait();
+    until("the status to name it", || {
+        let output = cluster.operator("status --check").output().unwrap();
+        assert!(!output.status.success(), "{output:?}");
+        String::from_utf8_lossy(&output.stdout).contains("local@0/z2-s0 does not answer")
+    });
+}
