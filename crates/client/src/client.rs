@@ -319,7 +319,23 @@ impl Client {
 
     /// Adds a keyspace. Repeating it with the same settings is harmless.
     pub async fn create_keyspace(&self, keyspace: Keyspace) -> Result<Keyspace, Error> {
-        self.change(self.ask(keyspace, async |mut node, it| node.create_keyspace(it).await)).await
+        // Below level 4 no keyspace has an edition. A node may then be too old to know of homes, and would ignore them.
+        if !keyspace.homes.is_empty() {
+            let newest = ListKeyspacesRequest { all_editions: false, newest: true };
+            if self.list_keyspaces(newest).await?.iter().any(|it| it.edition.is_empty()) {
+                let why =
+                    "homes need level 4: upgrade every node, and run `edgeward cluster finalize`";
+                return Err(Error::new(Reason::UnsafeChange, why));
+            }
+        }
+        let has_homes = !keyspace.homes.is_empty();
+        let create = self.ask(keyspace, async |mut node, it| node.create_keyspace(it).await);
+        let created = self.change(create).await?;
+        if has_homes && created.homes.is_empty() {
+            let why = "a node of an earlier release has created it with no homes: drop it, and finish the upgrade";
+            return Err(Error::new(Reason::KeyspaceExists, why));
+        }
+        Ok(created)
     }
 
     /// Changes a keyspace's feed, and waits for the nodes to hear of that. Repeating it is harmless.

@@ -246,3 +246,14 @@ async fn a_node_installs_only_a_later_certificate_of_its_own_and_only_for_an_adm
         assert_eq!(secret(&cluster, "n0.pem"), good);
     }
 }
+
+#[test]
+fn the_runbooks_step_for_lost_secrets_makes_a_new_key() {
+    let cluster = TestCluster::running(1, &[]);
+    part_the_keys(&cluster);
+    let runbook = include_str!("../../../../docs/running/membership.md");
+    let row = runbook.lines().find(|it| it.starts_with("| only the secrets folder")).unwrap();
+    let step = row.split('`').find(|it| it.starts_with("edgeward ")).unwrap().replace('7', "1");
+    run(&cluster, 0, &format!("cd $OUT; rm admin/n1.pem; {step} --secrets admin"));
+    assert_ne!(secret(&cluster, "../admin/n1.key"), secret(&cluster, "n1.key"));
+}

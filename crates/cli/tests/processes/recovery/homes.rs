@@ -6,7 +6,7 @@ use edgeward_client::{Client, Fate, Partition};
 use futures_util::future::try_join_all;
 
 use super::{names, sorted, text};
-use crate::support::{TestCluster, until};
+use crate::support::{PATIENCE, TestCluster, grid, until};
 
 const CREATE: &str = "keyspace create map --home cell/=z1 --home cell/0=z0";
 
@@ -125,4 +125,32 @@ async fn a_keyspace_that_is_dropped_can_come_back_with_other_homes() {
     assert!(all[1].put("gold", "2").await.unwrap().version > 2);
     assert_eq!(names(&cluster.run("ls map")["entries"]), ["cell/1"]);
     until_whole(&cluster);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_home_with_no_names_outlasts_disks_that_are_lost_as_soon_as_the_check_passes() {
+    let cluster = TestCluster::running(3, &[]);
+    cluster.run(CREATE);
+    for node in cluster.zone("z1") {
+        until_whole(&cluster);
+        cluster.kill(node).unwrap();
+        std::fs::remove_dir_all(cluster.data_folder(node)).unwrap();
+        cluster.start(node).unwrap();
+    }
+    until_whole(&cluster);
+    put_all(&cells(&cluster.client().await, "cell/new"), "1").await;
+}
+
+/// A node of `871cc16f` would create the keyspace without them.
+#[test]
+fn homes_are_refused_before_a_node_could_ignore_them() {
+    let cluster = TestCluster::create(grid(2), &[]);
+    for node in cluster.nodes() {
+        cluster.start_with(*node, &["--pretend-level", "3"]).unwrap();
+    }
+    cluster.wait_ready(PATIENCE).unwrap();
+    cluster.refused(CREATE, "homes need level 4");
+    cluster.run("keyspace create plain");
+    cluster.until_logged_by_any("create keyspace plain");
+    assert!(cluster.nodes().iter().all(|it| !cluster.log(*it).contains("create keyspace map")));
 }
