@@ -349,6 +349,14 @@ impl Cluster {
         self.publish(catalog)
     }
 
+    /// Takes a keyspace out of the catalog for good, as the last step of a drop does.
+    pub fn end_edition(&mut self, name: &str) -> Result<(), Violation> {
+        let mut catalog = self.catalog.clone();
+        catalog.bequeath(name, 1, self.unix_ms());
+        catalog.finish_drop(name);
+        self.publish(catalog)
+    }
+
     /// Creates a keyspace like `local`, in one zone.
     pub fn add_confined_keyspace(&mut self, name: &str, zone: ZoneId) -> Result<(), Violation> {
         let (mut catalog, zones) =

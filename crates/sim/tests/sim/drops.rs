@@ -114,3 +114,24 @@ fn a_node_that_has_missed_a_close_begins_no_partition() -> Result<(), Violation>
     }
     Ok(())
 }
+
+/// So it is for disks that have gone back to before the drop.
+#[test]
+fn a_match_whose_edition_is_gone_ends_with_no_registry_to_ask() -> Result<(), Violation> {
+    let mut cluster = start()?;
+    let put = cluster.identify(&put());
+    let Operation::Write { id, .. } = put else { unreachable!("it is a write") };
+    let name = IssuedName { prefix: b"match", zone: "z0", lifetime_ms: 3_600_000, id }.encode();
+    let game = Address::new("game".into(), name);
+    assert!(cluster.ask_as(None, NODE, &game, put)?.is_ok());
+    let copies = |cluster: &Cluster| {
+        let replicas = cluster.all().iter().filter_map(|it| cluster.node(it)?.replica(game.id()));
+        replicas.filter(|it| !it.acceptor().log().is_empty()).count()
+    };
+    cluster.wait(1000)?;
+    assert_eq!(copies(&cluster), 3);
+    cluster.end_edition("game")?;
+    cluster.wait(20_000)?;
+    assert_eq!(copies(&cluster), 0);
+    Ok(())
+}
