@@ -39,7 +39,7 @@ Until `finalize` two things are left. A copy from before the frozen run's start 
 A report waits for one sync. So **a mate whose disk has stalled is silent** to a node that has rebooted, which waits for it. It used to report. A restart on the same host has its seal.
 Two stories used a stalled mate that reports. They now run as they were at level 3, and with that wait at level 4.
 
-A node's first run waits for no sync, since it supersedes nothing. If both mates lose power before they have logged it, only its watermark stands against it.
+A node's first run at first waited for no sync, since it supersedes nothing. [It does now](bugs/a-first-run-that-was-not-synced.md).
 
 ## Checks
 

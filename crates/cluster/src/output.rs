@@ -29,6 +29,8 @@ pub enum Output {
     Restarted(NodeId),
     /// This is the present run of this peer.
     Run(NodeId, u32),
+    /// An operator has vouched for this run of this peer.
+    Vouched(NodeId, u32),
     /// This peer has met a later run of this node, so this one must end. The disk is kept.
     Superseded(NodeId),
     /// The disk is old, for this reason. Nothing on it may be served or voted with any more.

@@ -82,6 +82,7 @@ mod tests {
             ballot,
             Heritage::new(ballot, &Log::default(), &["x".into()]),
             [&old.configuration].into_iter(),
+            None,
         );
         for floor in [old.clone(), Floor { ancestry, ..old }] {
             let bytes = postcard::to_stdvec(&(&floor, 7)).unwrap();

@@ -3,6 +3,11 @@
 //! A leader inherits all that lower ballots commit. If one did not, more disks than the tolerance allows have gone
 //! back, and the partition has two histories. A replica that can prove that is *forked*. It keeps its copy, and
 //! takes no part in that generation until an operator has released it.
+//!
+//! A group goes on from old disks only by an operator's word. **So the first election after a word is remembered however many
+//! follow.** Once there have been too many words for that, a replica from before the forgotten one is forked in doubt.
+
+use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 use thin_vec::ThinVec;
@@ -12,6 +17,8 @@ use crate::{Ballot, Configuration, Digest, Log, Mistake, Slot, Value};
 
 /// A revived group may hold some elections, and outgrow the true log, before it meets a true copy.
 const MOST_ANCESTORS: usize = 4;
+/// The words whose elections are remembered beyond those.
+const MOST_WORDS: usize = 4;
 
 /// The slots with which the leader of `ballot` began.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -33,6 +40,36 @@ struct Ancestor {
     /// of 64 bits that may take in others.
     #[serde(with = "postcard::fixint::le")]
     passed: u64,
+}
+
+/// Stands for the runs of a partition's members that an operator has vouched for.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) struct Word(Digest);
+
+impl Word {
+    const FORGOTTEN: Self = Self(Digest(1));
+
+    pub(crate) fn of(runs: &BTreeSet<u32>) -> Option<Self> {
+        let bytes = Vec::from_iter(runs.iter().flat_map(|it| it.to_le_bytes()));
+        (!runs.is_empty()).then(|| Self(Digest(xxh3_64(&bytes).max(2))))
+    }
+}
+
+impl Ancestor {
+    /// No log refutes it. It shows from which ballot on the next knows the configurations, and any `word` that led to the next.
+    fn marker(ballot: Ballot, word: Option<Word>) -> Self {
+        let digest = word.map_or(Digest::default(), |it| it.0);
+        Self { heritage: Heritage { ballot, through: Slot(u64::MAX), digest }, passed: 0 }
+    }
+
+    fn word(&self) -> Option<Word> {
+        let Heritage { through, digest, .. } = self.heritage;
+        (through == Slot(u64::MAX) && digest != Digest::default()).then_some(Word(digest))
+    }
+
+    fn election(&self) -> Ballot {
+        Ballot { hop: 0, ..self.heritage.ballot }
+    }
 }
 
 impl Heritage {
@@ -65,27 +102,30 @@ impl Ancestry {
         own: Ballot,
         heritage: Heritage,
         passed: impl Iterator<Item = &'a Configuration>,
+        word: Option<Word>,
     ) -> Self {
         // The directory vouches for a first leader. Leaving it out spares most replicas an allocation.
         if (heritage.ballot.round, heritage.ballot.hop, heritage.through) == (1, 0, Slot(0)) {
             return Self::default();
         }
         let mut next = Ancestor { heritage, passed: passed.fold(0, |set, it| set | bits(it)) };
-        let election = |it: &Ancestor| Ballot { hop: 0, ..it.heritage.ballot };
-        // No log refutes this one. It only shows from which ballot on the next knows the configurations.
-        let unknown = Heritage { ballot: own, through: Slot(u64::MAX), digest: Digest::default() };
-        let start = [Ancestor { heritage: unknown, passed: 0 }];
-        let mut firsts = if self.is_empty() { &start[..] } else { &self.0[..] };
-        if let [.., first, last] = firsts
-            && election(first) == election(last)
+        let mut all =
+            if self.is_empty() { vec![Ancestor::marker(own, None)] } else { self.0.to_vec() };
+        if let [.., first, last] = all[..]
+            && first.election() == last.election()
         {
             next.passed |= last.passed;
-            firsts = &firsts[..firsts.len() - 1];
+            all.pop();
         }
-        let kept = &firsts[firsts.len().saturating_sub(MOST_ANCESTORS - 1)..];
-        let mut all = ThinVec::with_capacity(kept.len() + 1);
-        all.extend(kept.iter().copied().chain([next]));
-        Self(all)
+        let last = all[all.len() - 1];
+        if word.is_some()
+            && last.election() != next.election()
+            && all.iter().all(|it| it.word() != word)
+        {
+            all.push(Ancestor::marker(last.heritage.ballot, word));
+        }
+        all.push(next);
+        Self(trimmed(all))
     }
 
     /// Whether these leaders have missed commits of `log`, or the ballot of its `floor`.
@@ -118,6 +158,33 @@ impl Ancestry {
             values.is_none_or(|values| Heritage::new(own.ballot, log, values) != own)
         })
     }
+}
+
+/// Leaves the last few, and each word with the ancestor after it.
+fn trimmed(mut all: Vec<Ancestor>) -> ThinVec<Ancestor> {
+    let mut words = (0..all.len()).rev().filter(|at| all[*at].word().is_some());
+    if let Some(at) = words.nth(MOST_WORDS) {
+        // No configuration is known to have passed before this, so every earlier floor counts as missed.
+        let ballot = all[at + 1].heritage.ballot;
+        let origin = Ancestor::marker(Ballot::origin(ballot.generation), Some(Word::FORGOTTEN));
+        all.splice(..at + 2, [origin, Ancestor::marker(ballot, None)]);
+    }
+    let mut plain = (0..all.len()).rev().filter(|at| all[*at].word().is_none());
+    let recent = plain.nth(MOST_ANCESTORS - 1).unwrap_or(0);
+    let is_kept = |at: usize| {
+        at >= recent || all[at.saturating_sub(1)..=at].iter().any(|it| it.word().is_some())
+    };
+    let mut kept = ThinVec::with_capacity((0..all.len()).filter(|at| is_kept(*at)).count());
+    let mut skipped = 0;
+    for (at, ancestor) in all.iter().enumerate() {
+        if is_kept(at) {
+            let passed = ancestor.passed | std::mem::take(&mut skipped);
+            kept.push(Ancestor { passed, ..*ancestor });
+        } else if !kept.is_empty() {
+            skipped |= ancestor.passed;
+        }
+    }
+    kept
 }
 
 /// Nodes compare and save these, so it must be the same in every build.

@@ -77,6 +77,11 @@ impl<'a> Restart<'a> {
         }
     }
 
+    /// An operator has vouched for this run of `node`.
+    pub fn on_vouched(mut self, node: NodeId, run: u32) {
+        self.neighbours().on_vouched(node, run);
+    }
+
     /// Stops it waiting for the nodes that do not answer, at the start or later. A disk that `is_new`,
     /// because this very run has made it, also vouches for its mates whatever it lacks.
     pub fn trust_disk(mut self, is_new: bool) {

@@ -101,6 +101,7 @@ struct Run {
     found_catalog: Option<u64>,
     /// Whether the cluster has had at most one other layout between that and the present one.
     is_layout_recent: bool,
+    has_operators_word: bool,
     solos: Doubt,
     /// The keepers of its start that have never answered it.
     unheard: Vec<NodeId>,
@@ -164,6 +165,7 @@ impl Marks {
     /// It lacks nothing at all, on an operator's word, after which only the keepers may ever hear of this run.
     pub fn vouch_unwitnessed(&mut self) {
         self.heal(false);
+        self.run.has_operators_word = true;
         self.run.lists_unanswered |= self.history.has_room_after(self.judgement.era);
     }
 
@@ -232,6 +234,7 @@ impl Marks {
                 found_catalog: None,
                 is_layout_recent: false,
                 solos: Doubt { holds: doubts_solos, logged: doubts_solos },
+                has_operators_word: false,
                 unheard: Vec::new(),
             },
             standing: Standing::Unknown,
@@ -279,6 +282,10 @@ impl Marks {
     #[inline]
     pub(crate) fn standing(&self) -> Standing {
         self.standing
+    }
+
+    pub(crate) fn has_operators_word(&self) -> bool {
+        self.run.has_operators_word
     }
 
     /// What has been logged of its standing, and of the [losses](crate::losses()) that it knew of.

@@ -48,6 +48,8 @@ pub struct Runs {
     /// The runs that its neighbours say this one has superseded.
     predecessors: BTreeSet<u32>,
     questions: Questions,
+    /// This node, once an operator has vouched for its run.
+    vouched: Option<NodeId>,
 }
 
 #[derive(Default)]
@@ -98,6 +100,7 @@ impl Runs {
             let near = self.peers.iter().filter(|(_, peer)| peer.is_near || self.passes_on_all);
             let runs =
                 near.flat_map(|(node, it)| it.runs.possible().iter().map(|run| (*node, *run)));
+            let runs = runs.chain(self.vouched.map(|me| (me, self.own)));
             news.push(PeerMessage::Runs { version: self.version, runs: runs.collect() });
             let logged = self.peers.iter().filter(|(_, peer)| peer.is_logged);
             ended
@@ -129,6 +132,14 @@ impl Runs {
             records_ends,
             predecessors,
             questions,
+            vouched: None,
+        }
+    }
+
+    /// From now on its list names this run too, so that a leader knows of the word before it counts a vote.
+    pub(crate) fn on_vouched(&mut self, me: NodeId) {
+        if self.vouched.replace(me).is_none() {
+            self.version = self.version.wrapping_add(1);
         }
     }
 
@@ -239,8 +250,7 @@ impl Runs {
         outputs: &mut Outputs,
     ) -> Vec<(Header, PeerMessage)> {
         let runs = |node| &self.peers[&node].runs;
-        let has_superseded = |node| runs(node).last_ended().next().is_some();
-        let changed = self.questions.take_changes(Lsn(last.0 + 1), has_superseded);
+        let changed = self.questions.take_changes(Lsn(last.0 + 1));
         if !changed.is_empty() {
             outputs.log(LogRecord::Runs(changed.iter().map(|it| runs(*it).record(*it)).collect()));
         }
@@ -264,7 +274,12 @@ impl Runs {
         runs: Vec<((NodeId, u32), bool)>,
         outputs: &mut Outputs,
     ) {
-        runs.into_iter().for_each(|(run, is_near)| self.on_run(run, is_near, outputs));
+        for ((node, run), is_near) in runs {
+            match node == from {
+                true => outputs.push(Output::Vouched(node, run)),
+                false => self.on_run((node, run), is_near, outputs),
+            }
+        }
         self.peers.entry(from).or_default().taken = version;
     }
 

@@ -33,14 +33,10 @@ impl Questions {
         self.changed.insert(node);
     }
 
-    /// The peers whose runs must now be logged, as this `record`. One that `has_superseded` any must wait for that.
-    pub(super) fn take_changes(
-        &mut self,
-        record: Lsn,
-        has_superseded: impl Fn(NodeId) -> bool,
-    ) -> BTreeSet<NodeId> {
-        let waiting = self.changed.iter().filter(|node| has_superseded(**node));
-        self.unsynced.extend(waiting.map(|node| (*node, record)));
+    /// The peers whose runs must now be logged, as this `record`. Even a first run waits for that, since
+    /// no later one could supersede a run that its reporters had forgotten.
+    pub(super) fn take_changes(&mut self, record: Lsn) -> BTreeSet<NodeId> {
+        self.unsynced.extend(self.changed.iter().map(|node| (*node, record)));
         std::mem::take(&mut self.changed)
     }
 

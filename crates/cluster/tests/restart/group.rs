@@ -474,6 +474,12 @@ impl World {
                 rivalry.shuns_frozen &= !one(me);
             }
         }
+        if rules.makes(Mistake::NotLoggingFirstRun) && fault == Fault::PowerCut {
+            let is_first = |it: &&mut Member| it.frozen.is_some_and(|(number, _)| number == 0);
+            for Member { rivalry, .. } in self.members.iter_mut().filter(is_first) {
+                rivalry.knows_frozen &= rivalry.shuns_frozen | !one(me);
+            }
+        }
         let member = &mut self.members[me];
         match fault {
             Fault::Crash | Fault::PutBack => {}

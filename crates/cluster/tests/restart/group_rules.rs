@@ -61,6 +61,7 @@ pub(crate) enum Mistake {
     OnlyLoggingMismatch,
     TakingBackSupersededRun,
     NotLoggingSupersededRun,
+    NotLoggingFirstRun,
     IgnoringPredecessors,
 }
 

@@ -156,6 +156,15 @@ fn a_run_may_thaw_at_any_time() {
 }
 
 #[test]
+fn a_first_run_that_thaws_is_superseded_only_if_its_reporters_had_synced_it() {
+    let (faults, victims) = (FROZEN.faults, &[0, 1, 2, 0]);
+    let rules = Rules { faults, victims, early_turns: Some(3), most_faults: 4, ..LOCAL };
+    explore(rules);
+    let mistake = Mistake::NotLoggingFirstRun;
+    catch(Rules { mistake: Some(mistake), ..rules }, mistake, KEEPS_ALL);
+}
+
+#[test]
 fn each_planted_mistake_breaks_a_property() {
     let cases = [
         (Mistake::TimingOut, LOCAL, KEEPS_LISTED),

@@ -159,6 +159,29 @@ fn a_neighbour_reports_only_once_it_has_synced_that_the_earlier_run_is_supersede
 }
 
 #[test]
+fn a_neighbours_first_run_is_synced_before_its_report_too() {
+    let mut script = Script::serving();
+    let catalog = Catalog::clone(script.cluster.view().catalog());
+    script.cluster.adopt_catalog(Catalog { version: 1, level: Level::FOURTH, ..catalog });
+    script.hear(1, [PeerMessage::ReportWanted(Default::default())]);
+    assert_eq!(answered(&mut script, 200), []);
+    assert_eq!(answered(&mut script, 201), [1]);
+}
+
+#[test]
+fn a_run_that_an_operator_has_vouched_for_says_so_before_its_next_vote() {
+    let mut script = Script::serving();
+    let names_itself = |script: &Script| {
+        let is_own = |it: &_| matches!(it, PeerMessage::Runs { runs, .. } if runs.contains(&(NodeId(0), RUN_ID)));
+        script.cluster.view().runs().news_for(NodeId(1), &[vote()]).iter().any(is_own)
+    };
+    assert!(!names_itself(&script));
+    script.cluster.marks_mut().vouch_unwitnessed();
+    script.cluster.list(Lsn(200), Lsn(200));
+    assert!(names_itself(&script));
+}
+
+#[test]
 fn a_superseded_run_is_not_read_even_after_a_restart_and_is_told_to_exit() {
     let mut script = Script::serving();
     let frozen = supersede(&mut script);

@@ -188,7 +188,7 @@ impl Script {
                 Output::Probe(to, relay) => self.probes.push((to.0, relay)),
                 Output::AskStranger(to) => self.sent.push((to.0, PeerMessage::CatalogWanted)),
                 Output::TellRemoved(_) | Output::Event(_) | Output::Distrust(_) => {}
-                Output::Restarted(_) | Output::Run(..) => {}
+                Output::Restarted(_) | Output::Run(..) | Output::Vouched(..) => {}
                 Output::Superseded(by) => self.superseded_by = Some(by),
             }
         }

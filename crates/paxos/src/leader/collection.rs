@@ -3,7 +3,7 @@
 use thin_vec::ThinVec;
 
 use super::{Leader, Reach};
-use crate::heritage::Heritage;
+use crate::heritage::{Heritage, Word};
 use crate::intents::members_of;
 use crate::outbox::Port;
 use crate::overlap::Counts;
@@ -97,10 +97,13 @@ impl Leader {
         let (configuration, descriptor) =
             (self.configuration.clone(), intents.floor().descriptor.clone());
         let (ballot, through, digest) = (self.ballot, self.inherited, self.inherited_digest);
+        let members = members_of(passed.clone().chain([&self.configuration]));
+        let word = Word::of(&port.neighbours().clearance().vouched_runs(members));
         let ancestry = intents.floor().ancestry.then(
             intents.floor().ballot,
             Heritage { ballot, through, digest },
             passed,
+            word,
         );
         let floor = Floor { ballot, configuration, leftovers, descriptor, ancestry };
         acceptor.learn(&Intents::new(floor), port);

@@ -81,6 +81,8 @@ pub struct Neighbours {
     withheld: BTreeSet<PartitionId>,
     /// The present run of each peer.
     runs: BTreeMap<NodeId, u32>,
+    /// The last run of each peer that an operator has vouched for.
+    vouched: BTreeMap<NodeId, u32>,
     /// Counts the times that a peer may have restarted, or that a run was first heard of.
     epoch: Epoch,
     restarted_at: BTreeMap<NodeId, Epoch>,
@@ -132,6 +134,7 @@ impl Neighbours {
             lost,
             withheld,
             runs,
+            vouched: BTreeMap::new(),
             epoch,
             restarted_at,
             met_at,
@@ -425,6 +428,11 @@ impl Neighbours {
             self.met_at.insert(node, self.epoch);
             self.eras.on_run(node);
         }
+    }
+
+    /// An operator has vouched for this run of `node`.
+    pub fn on_vouched(&mut self, node: NodeId, run: u32) {
+        self.vouched.insert(node, run);
     }
 
     /// The nodes that it has asked, and that have yet to report.

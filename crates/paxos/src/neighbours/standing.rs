@@ -8,6 +8,8 @@
 //! **A disk that is old is cleared, and heals, only by word that has no gap.** Disks that went back together would
 //! otherwise clear each other by what they had said before they were found out.
 
+use std::collections::BTreeSet;
+
 use edgeward_topology::NodeId;
 
 use super::{Moment, Neighbours, Statement};
@@ -59,6 +61,16 @@ impl Clearance<'_> {
         self.heard.standing == Standing::Current
             || !self.heard.may_be_old
             || self.heard.makes(Mistake::TrustingRestartedMates)
+    }
+
+    /// The runs of these members that are current only by an operator's word.
+    pub(crate) fn vouched_runs(self, members: impl IntoIterator<Item = Member>) -> BTreeSet<u32> {
+        let heard = self.heard;
+        let run = |it: Member| match it == heard.me {
+            true => (heard.is_trusted && !heard.is_new).then_some(heard.run),
+            false => heard.vouched.get(&it.node).copied(),
+        };
+        members.into_iter().filter_map(run).collect()
     }
 
     /// Whether the disk is old, and no report can ever heal it, since a neighbour's has been lost meanwhile.

@@ -72,6 +72,7 @@ pub enum PeerMessage {
         moment: Moment,
     },
     /// The runs of the sender's neighbours that it has heard of, and does not know to have ended.
+    /// It names its own only if an operator has vouched for it, which tells an earlier release nothing new.
     Runs {
         version: u32,
         runs: Vec<(NodeId, u32)>,

@@ -160,3 +160,34 @@ fn a_kill_leaves_no_fork_of_a_partition_that_was_only_deleted() -> Result<(), Vi
     assert!(kills > 0);
     Ok(())
 }
+
+/// The third node has the only true copy.
+#[test]
+fn a_true_copy_is_kept_however_many_elections_follow_an_operators_word() -> Result<(), Violation> {
+    let mut plan = Plan::calm([1, 3, 1], &[Tolerance::LOCAL]);
+    plan.settings.placement.follow = false;
+    let (mut cluster, last) = (Cluster::start(plan)?, NodeId(2));
+    let old = cluster.all() - last;
+    cluster.put(0)?;
+    cluster.move_to(0, NodeId(0))?;
+    cluster.settle()?;
+    let backups = Vec::from_iter(old.iter().map(|node| cluster.take_backup(node)));
+    (0..3).try_for_each(|_| cluster.put(0))?;
+    cluster.wait(2000)?;
+    cluster.excuse_forks();
+    cluster.inflict(Harm::Kill.on(last));
+    cluster.inflict_for(Harm::PowerCut.on(old), 500);
+    backups.into_iter().for_each(|it| cluster.put_back_from(it));
+    cluster.adopt(old);
+    cluster.wait(5000)?;
+    for _ in 0..10 {
+        assert!(cluster.try_put(NodeId(0), 0)?.is_ok());
+        let leader = cluster.leader(0).expect("it has just committed");
+        cluster.inflict_for(Harm::Kill.on(leader), 100);
+        cluster.wait(5000)?;
+    }
+    cluster.heal();
+    cluster.wait(10_000)?;
+    assert_eq!(forked(&cluster), last.into());
+    Ok(())
+}

@@ -142,16 +142,23 @@ fn no_candidate_leads_with_less_than_its_floor_inherited() {
     assert_eq!((leads(None), leads(Some(Mistake::LeadingBelowHeritage))), (false, true));
 }
 
-/// Whether n2 keeps its copy if it first hears of n1 after so many elections there.
-fn outlasts(elections: usize) -> bool {
-    let terms = (0..elections).map(|it| format!("campaign n1 n1 \n propose n1 a{it} \n "));
+/// Whether n2 keeps its copy if it first hears of n1 after so many elections there, each of which follows `step`.
+fn outlasts(elections: usize, step: &str) -> bool {
+    let terms = (0..elections).map(|it| format!("{step} campaign n1 n1 \n propose n1 a{it} \n "));
     let script = format!("{REVIVED} \n {} ask n2 n1", String::from_iter(terms));
     Story::new(&script, None).world.node(member(2)).acceptor().is_some_and(Acceptor::is_forked)
 }
 
 #[test]
 fn a_true_copy_outlasts_four_elections_of_a_revived_group() {
-    assert!((1..=4).all(outlasts));
+    assert!((1..=4).all(|it| outlasts(it, "")));
+}
+
+#[test]
+fn a_true_copy_outlasts_any_number_of_elections_and_words_after_an_operators_word() {
+    for step in ["adopt n1 \n", "crash n1 \n adopt n1 \n"] {
+        assert!((1..=20).all(|it| outlasts(it, step)), "{step}");
+    }
 }
 
 mod known_issues {
@@ -160,7 +167,7 @@ mod known_issues {
     #[test]
     #[should_panic(expected = "TrueCopyLost")]
     fn a_true_copy_outlasts_any_number_of_elections() {
-        assert!(outlasts(8));
+        assert!(outlasts(8, ""));
     }
 
     #[test]
