@@ -1,6 +1,6 @@
 # `status --check` and `can-stop` said safe when it was not
 
-A tester found the first three.
+Testers found the first four.
 
 ## A member that was still being filled
 
@@ -35,6 +35,18 @@ A tester found the first three.
 **Fix.** It lists the others too, at one more reading of the directory for each.
 
 **Test.** `status_names_a_partition_of_a_kept_edition_that_has_lost_every_disk`.
+
+## A keyspace that went with a removed zone
+
+**How it showed.** One zone of two was lost, and `lost restore` had run for one keyspace. The check passed, although all players of another refused.
+
+**Cause.** It looked for partitions with no disk only if some node had a new one. The lost nodes had been removed.
+
+**Fix.** It also looks if the topology has an empty site, or a gap in its numbers.
+
+**Test.** `status_names_a_partition_that_went_with_a_zone_that_has_been_removed`.
+
+**Cost.** `status` reads the directory in such a cluster, as it does once any disk has been replaced.
 
 ## A home with no names: no bug
 

@@ -8,6 +8,7 @@
 use std::num::NonZeroU64;
 
 use edgeward_cluster::{View, ms};
+use edgeward_paxos::Member;
 use edgeward_schema::{Answer, Descriptor, Operation};
 use edgeward_store::limits::MAX_STEPS;
 use edgeward_store::{
@@ -295,8 +296,13 @@ fn expire_or_retire(generation: &mut Generation, core: &mut Core, env: &mut Env)
     // an issued name find out by themselves once its lifetime is over.
     let (leader, is_issued) =
         (core.leader(), Descriptor::of(core.intents().floor()).issued_name().is_some());
+    // So do those of a zone that was given up, if it ever returns.
+    let is_given_up = |it: Member| {
+        let zone = view.zone_of(it.node).map(|zone| &view.topology().zone(zone).name);
+        zone.is_some_and(|zone| view.catalog().is_given_up(zone))
+    };
     let has_told =
-        || leader.has_collected() && leader.untold(core.replica().acceptor()).next().is_none();
+        || leader.has_collected() && leader.untold(core.replica().acceptor()).all(is_given_up);
     let is_watched = core.content().cached().is_some_and(|it| it.changes_kept_until_ms() > 0);
     let is_told =
         if is_issued { !generation.is_epitaph_due_from_home(core, view) } else { has_told() };

@@ -62,3 +62,26 @@ fn the_next_leader_finishes_a_retirement_and_the_last_one_learns_of_it() -> Resu
         Ok(())
     })
 }
+
+#[test]
+fn a_retirement_does_not_wait_for_a_zone_that_was_given_up() -> Result<(), Violation> {
+    let mut plan = Plan::calm([3, 3, 1], &[Tolerance::REGIONAL]);
+    (plan.result_ttl_ms, plan.settings.placement.follow) = (RESULT_TTL_MS, false);
+    let (mut cluster, home) = (Cluster::start(plan)?, NodeId(6));
+    let (zone, lost) = (cluster.zone_of(home), cluster.zone(cluster.zone_of(home)));
+    cluster.put(0)?;
+    cluster.move_to(0, home)?;
+    cluster.settle()?;
+    cluster.inflict(Harm::Kill.on(lost));
+    cluster.wait(5000)?;
+    cluster.give_up(zone)?;
+    cluster.delete(0)?;
+    cluster.wait(30_000)?;
+    assert!(cluster.holders(0).is_empty(), "it is still on {:?}", cluster.holders(0));
+    cluster.heal();
+    cluster.wait(5000)?;
+    cluster.note_return(zone)?;
+    cluster.wait(30_000)?;
+    assert!(cluster.holders(0).is_empty(), "it is still on {:?}", cluster.holders(0));
+    cluster.finish()
+}

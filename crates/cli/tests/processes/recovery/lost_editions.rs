@@ -150,3 +150,19 @@ async fn status_names_a_partition_of_a_kept_edition_that_has_lost_every_disk() {
         String::from_utf8_lossy(&output.stdout).contains("local@0/z2-s0 does not answer")
     });
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn status_names_a_partition_that_went_with_a_zone_that_has_been_removed() {
+    let cluster = TestCluster::running(2, &["--no-follow"]);
+    cluster.run("keyspace create bank");
+    cluster.client_at("z1-s0").await.partition("bank", "ada").put("gold", "1").await.unwrap();
+    let (local, bank) = (cluster.back_up("local", ""), cluster.back_up("bank", ""));
+    lose(&cluster, "z1");
+    let flags = format!("--from {local} --from {bank} --confirm z1 --empty-if-missing");
+    cluster.run(&format!("lost restore z1 {flags}"));
+    until("the status to name it", || {
+        let output = cluster.operator("status --check").output().unwrap();
+        assert!(!output.status.success(), "{output:?}");
+        String::from_utf8_lossy(&output.stdout).contains("bank/ada does not answer")
+    });
+}
