@@ -1,10 +1,26 @@
 //! Nodes that are short of CPU must still replace a silent leader in time, and find the new one.
 
-use edgeward_node::{Failure, Operation};
+use edgeward_node::{Answer, Failure, Operation};
 use edgeward_sim::{Cluster, Harm, Plan, Violation};
-use edgeward_topology::Tolerance;
+use edgeward_topology::{NodeId, Tolerance};
 
-use crate::starvation::{PARTITIONS, await_mark, limp, one_zone, put_past_ration, starve_for_good};
+use crate::starvation::{PARTITIONS, limp, one_zone, put_past_ration, starve_for_good};
+
+/// Two steps of a watch, which may be refused. The puts within the ration are still under way, so it may be given those.
+fn try_watching(cluster: &mut Cluster, node: NodeId, partition: usize) -> Result<(), Violation> {
+    let mut after = Operation::FROM_NOW;
+    for _ in 0..2 {
+        let step = Operation::Changes { after, prefix: Default::default() };
+        match cluster.ask(node, partition, step)? {
+            Ok(Answer::Changes(it)) if it.changes.iter().all(|it| it.version > after) => {
+                after = it.through;
+            }
+            Ok(other) => panic!("{other:?} does not follow {after:?}"),
+            Err(_) => break,
+        }
+    }
+    Ok(())
+}
 
 /// Only the members and the registrars hear of an election.
 #[test]
@@ -33,7 +49,7 @@ fn a_watch_finds_a_new_leader_while_repairs_come_first() -> Result<(), Violation
     cluster.wait(5000)?;
     for watcher in (all - group - wiped).iter() {
         assert_eq!(put_past_ration(&mut cluster, watcher, it)?, Err(Failure::Overloaded));
-        let _ = await_mark(&mut cluster, watcher, it);
+        try_watching(&mut cluster, watcher, it)?;
         cluster.wait(500)?;
         let step = Operation::Changes { after: Operation::FROM_NOW, prefix: Default::default() };
         cluster.ask(watcher, it, step)?.expect("it has asked a member");
