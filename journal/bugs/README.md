@@ -11,6 +11,14 @@ How each bug showed, what caused it, the fix, its test and its cost. [The design
 - [A kill made a false fork for good](a-fork-that-a-kill-made.md)
 - [After a drop, no fork could be saved](forks-that-a-drop-stranded.md)
 - [`drain` and `remove` gave away forks](forks-removed-with-their-nodes.md)
+- [The only true copy was dropped after a few elections](a-true-copy-that-elections-outran.md)
+- [A node's first run was reported to before that was synced](a-first-run-that-was-not-synced.md)
+- [`status --check` and `can-stop` said safe when it was not](checks-that-said-safe.md)
+- [`disk inspect` compacted the disk](an-inspection-that-compacted.md)
+- [A home was dropped in silence during a roll](a-home-that-was-ignored.md)
+- [A match of a dropped keyspace stayed, and held up a drain](a-match-that-outlived-its-keyspace.md)
+- [A drop waited for a zone that had been given up](a-drop-that-waited-for-a-lost-zone.md)
+- [The step for a lost secrets folder failed](a-runbook-step-that-failed.md)
 - [Zones that restarted beside a dead node refused](restarts-beside-a-dead-node.md)
 - [A forked copy was dropped when the other history ended](a-fork-that-went-with-its-name.md)
 - [A failing disk waited for a spare that did not exist](a-spare-that-did-not-exist.md)
