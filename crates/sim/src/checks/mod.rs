@@ -20,6 +20,7 @@ mod replaced;
 mod shadow;
 mod steps;
 mod trades;
+mod watches;
 
 use bytes::Bytes;
 use edgeward_node::{Address, Entry};
@@ -76,6 +77,7 @@ pub(crate) struct Checks {
     pub(crate) answers: answers::Answers,
     pub(crate) disks: disks::Disks,
     pub(crate) editions: editions::Editions,
+    pub(crate) watches: watches::Watches,
     pub(crate) feeds: feeds::Feeds,
     pub(crate) floods: floods::Floods,
     pub(crate) history: history::History,
@@ -97,6 +99,7 @@ impl Checks {
             answers: answers::Answers::new(plan.flush_window),
             disks: disks::Disks::default(),
             editions: editions::Editions::default(),
+            watches: watches::Watches::default(),
             feeds: feeds::Feeds::default(),
             floods: floods::Floods::default(),
             history: history::History::default(),

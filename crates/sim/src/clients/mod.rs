@@ -170,6 +170,7 @@ impl Cluster {
         if let (Operation::Trade(trade), true) = (&request.operation, self.plan.has_trades) {
             self.checks.trades.asked(ticket, trade, now);
         }
+        partition.into_iter().for_each(|it| self.checks.watches.asked(it, &request.operation));
         let is_view = matches!(&request.operation, Operation::Trade(it) if it.only_reads());
         // A server names no author in the steps of a restore.
         if !matches!(request.operation, Operation::Write { id: RequestId::REPEATABLE, .. }) {
@@ -257,6 +258,7 @@ impl Cluster {
         };
         if let Some(it) = call.partition {
             self.checks.editions.ended((&self.addresses[it], operation), span.start, seen)?;
+            self.checks.watches.ended((it, operation), span.clone(), seen)?;
         }
         match call.partition {
             _ if let (Operation::Trade(trade), true) = (operation, self.plan.has_trades) => {

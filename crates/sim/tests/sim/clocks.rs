@@ -664,7 +664,7 @@ mod known_issues {
     use super::*;
 
     #[test]
-    #[should_panic(expected = "ChangesGone")]
+    #[should_panic(expected = "keeps changes only after")]
     fn a_watcher_misses_nothing_after_slow_clocks_before_finalize() {
         check_watcher_after_slow_clocks(Level::FOURTH).unwrap();
     }

@@ -76,6 +76,42 @@ async fn a_cluster_that_was_stopped_at_level_3_opens_whole() {
     check_sales(&cluster);
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn a_cluster_that_was_killed_at_level_4_opens_whole() {
+    let cluster = Recorded::unpack("bf22d2d2-killed");
+    opens_whole(&cluster, &FROM_LEVEL_2).await;
+    check_traders(&cluster);
+    check_sales(&cluster);
+    check_fed(&cluster);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn a_cluster_that_was_stopped_at_level_4_opens_whole() {
+    let cluster = Recorded::unpack("bf22d2d2-stopped");
+    opens_whole(&cluster, &FROM_LEVEL_2).await;
+    check_sales(&cluster);
+    check_fed(&cluster);
+}
+
+/// Its unread feed, its timer, its erasure and its trail. The cluster's clocks are ahead by now.
+fn check_fed(cluster: &Recorded) {
+    let feed = run(cluster, 0, "edgeward feed fed unread --until-idle 10s");
+    assert!(feed.contains(r#""old_value":"70""#) && !feed.contains("hunter2"), "{feed}");
+    crate::clocks::jump_to(cluster, 0);
+    let moment = cluster.text("moment");
+    check(
+        cluster,
+        &[
+            ("timers fed smithy --count 1", 0, "shield"),
+            ("history fed/eve --from $OUT/trail", 0, "3000000"),
+            (&format!("restore $OUT/trail --as-of {moment} --keyspace fed --into then"), 0, ""),
+            ("get then/eve gold", 0, "70"),
+            ("get then/mal gold", 0, "30"),
+            ("get then/gone secret", 3, ""),
+        ],
+    );
+}
+
 fn check_traders(cluster: &Recorded) {
     check_counters(cluster, 10);
     for pair in 0..6 {
@@ -221,7 +257,7 @@ fn a_snapshot_from_just_before_the_upgrade_is_found_old_after_it() {
 #[test]
 fn backups_restore_whole() {
     let cluster = TestCluster::running(2, &[]);
-    for release in ["d9b77cb", "0579043e", "22d05d7f", "559070fa", "871cc16f"] {
+    for release in ["d9b77cb", "0579043e", "22d05d7f", "559070fa", "871cc16f", "bf22d2d2"] {
         let folder = unpack(&format!("{release}-backup"));
         let (backup, keyspace) = (folder.path().join("backups/*"), format!("from-{release}"));
         run(&cluster, 0, &format!("edgeward backup verify {}", backup.display()));
