@@ -40,7 +40,14 @@ Most outages need none of this. A node notes the time in its host's memory, as a
 - New deadlines and timers need level 5.
 - A lone node that is frozen with its clocks, as in a laptop's virtual machine, has such an outage too.
 
+## What a tester found in it
+
+- A state kept its lags after `accept-time`, until its next command. A later restart under fast clocks then brought a timer forward by the first outage. Such a state now asks for a tick, as one with a provisional deadline does.
+- A feed's records bear the vouched time, and a rewind stopped at the first that was dated after its moment.
+
 ## What is left
+
+A timer or a match whose request has no ID is dated by the vouched time. If that proves to be fast, it is late by as much. Refusing them would break HTTP callers after every honest outage.
 
 A restart moves a node's anchor, so each roll of the whole cluster allows one more minute of steps. So does each whole restart after a reboot.
 A search for new timers passes at most 1,024 old ones of a partition that fall among them.

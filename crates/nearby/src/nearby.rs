@@ -193,7 +193,7 @@ impl<W> Nearby<W> {
                     let read_bytes =
                         *read_bytes.get_or_insert_with(|| found.finding.item_bytes() as u32);
                     let refusal =
-                        Response::of(Err(Failure::NoSuchVersion(found.version.0, read_bytes)));
+                        Response::of(Err(Failure::no_such_version(found.version.0, read_bytes)));
                     self.outputs.push_back(Output::Answer(reader.who, refusal));
                 }
                 // A refusal states no age, so it must not be from before the read.

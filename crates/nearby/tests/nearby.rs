@@ -176,7 +176,7 @@ fn only_a_later_question_shows_that_a_version_does_not_exist() {
     script.read("a", Some(1000), 0);
     assert_eq!(script.read("a", Some(1000), 6), []);
     assert_eq!(script.respond(0, Ok(5), FAR), [Answered(5, 0), AskedLeader]);
-    assert_eq!(script.respond(0, Ok(5), FAR), [Failed(Failure::NoSuchVersion(5, 14))]);
+    assert_eq!(script.respond(0, Ok(5), FAR), [Failed(Failure::no_such_version(5, 14))]);
 }
 
 #[test]
@@ -264,6 +264,6 @@ fn copies_of_a_large_answer_are_refused_beyond_their_time_and_small_ones_never()
 fn a_read_of_a_version_that_does_not_exist_buys_no_renewal() {
     let mut script = Script::warm(FAR);
     assert_eq!(script.read("a", Some(1000), 6), [AskedLeader]);
-    assert_eq!(script.respond(0, Ok(5), FAR), [Failed(Failure::NoSuchVersion(5, 14))]);
+    assert_eq!(script.respond(0, Ok(5), FAR), [Failed(Failure::no_such_version(5, 14))]);
     assert_eq!(script.wait_until(2000), []);
 }

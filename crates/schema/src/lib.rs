@@ -44,8 +44,8 @@ pub use marks::{Keeping, Mark};
 pub use record::{Facts, Judgement, LogRecord, Note, PeerRuns, PeerWatermark, Row};
 pub use request::{
     Address, Answer, Basis, Client, Exported, ExportedChanges, Failure, Fate, Fragment,
-    HashedEntry, Inspection, IntentView, Location, MoveRecord, Operation, Reason, Recent, Remnant,
-    Request, Response, Soundness, Ticket, Trade, TradePart,
+    HashedEntry, Inspection, IntentView, Location, MoveRecord, Operation, Reached, Reason, Recent,
+    Remnant, Request, Response, Soundness, Ticket, Trade, TradePart,
 };
 pub use stored::{added, decode, encode};
 pub use timing::{Stage, SyncWait, Timing};

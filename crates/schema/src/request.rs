@@ -517,9 +517,9 @@ pub enum Failure {
          maxes there conditions and puts"
     )]
     ResultsAbroad(String),
-    /// With the version, and the bytes that were read to learn it. It is never sent to a peer.
-    #[error("at_least is above the partition's version, which is {0}: is it another partition's?")]
-    NoSuchVersion(u64, u32),
+    /// It is never sent to a peer.
+    #[error("at_least is above the partition's version, which is {}: is it another partition's?", .0.version)]
+    NoSuchVersion(Reached),
     /// It is sent to a peer only from level 4 on.
     #[error("other trades held its keys for as long as it could wait")]
     Contended,
@@ -533,7 +533,23 @@ pub enum Failure {
     NeedsLevelFour,
 }
 
+/// The version that a read has found, which is below the one that it asked for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(transparent)]
+pub struct Reached {
+    /// The partition's.
+    pub version: u64,
+    /// What was read to learn it.
+    #[serde(skip)]
+    pub read_bytes: u32,
+}
+
 impl Failure {
+    /// For a read from nearby that asked for a later version, and read so much.
+    pub fn no_such_version(version: u64, read_bytes: u32) -> Self {
+        Self::NoSuchVersion(Reached { version, read_bytes })
+    }
+
     /// For a step that cannot be undone, and so must not rest on one zone's clocks.
     pub fn no_agreed_time() -> Self {
         Self::Unavailable(

@@ -98,3 +98,27 @@ fn a_new_time_to_live_ends_once_both_times_have_come() {
         assert!(!lapse(&mut replica, (61_000, OFF_MS - 56_000)));
     }
 }
+
+#[test]
+fn a_state_with_new_timers_asks_for_an_agreed_time_and_then_forgets_their_lag() {
+    let mut replica = Replica::at(Level::FIFTH);
+    set(&mut replica, ("new", OFF_MS), OFF_MS, (0, OFF_MS));
+    assert_eq!(replica.state.next_expiry_ms(), Some(0));
+    replica.tick(OFF_MS);
+    assert_eq!(replica.state.next_expiry_ms(), None);
+    assert!(due(&mut replica, (2 * OFF_MS - 1, 9 * OFF_MS)).0.is_empty());
+}
+
+mod known_issues {
+    use super::*;
+
+    /// Its request had no ID, so its key bears the nodes' time.
+    #[test]
+    #[should_panic(expected = "it is late")]
+    fn a_timer_that_was_set_by_fast_clocks_comes_on_time_once_they_are_mended() {
+        let mut replica = Replica::at(Level::FIFTH);
+        set(&mut replica, ("new", 5000), OFF_MS, (0, OFF_MS));
+        replica.tick(5000);
+        assert_eq!(due(&mut replica, (5000, 0)).0, ["new"], "it is late");
+    }
+}
