@@ -6,8 +6,8 @@
 
 **Cause.** A backup leaves a deleted partition out, so nothing led to the version that it still had.
 
-**Fix.** The partition is asked whether it is deleted. If so, having no image is right.
+**Fix.** The partition is asked whether it is deleted. If so, having no image is right. Nor is a name doubted whose state at the moment has been erased, even if the recorder lacks that.
 
-**Test.** `recovery::rewind_breaks::what_leaves_no_keys_is_no_doubt_and_an_empty_match_comes_back`.
+**Test.** `recovery::rewind_breaks::what_leaves_no_keys_is_no_doubt_and_an_empty_match_comes_back`, and `a_name_whose_last_change_is_its_erasure_needs_no_record_of_that`.
 
 **Cost.** None.

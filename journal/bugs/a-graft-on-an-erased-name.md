@@ -6,7 +6,7 @@
 
 **Cause.** The grafted image kept the version 0, which is below the erasure's.
 
-**Fix.** An image that has only grafted keys takes the version of its first part.
+**Fix.** An image that has only grafted keys takes the version of its first part. It also keeps the sum of the name's earlier trades, which the model then showed to be lost.
 
 **Test.** `a_healthy_cluster_goes_back_exactly_to_any_moment`, which erases.
 

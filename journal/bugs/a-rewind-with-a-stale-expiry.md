@@ -8,6 +8,6 @@
 
 **Fix.** Only the span in which the backup began is read for settings. The expiry must also be the one that the next record tells of, or that the partition has now. A moment in a span that has ended is a doubt, unless the recorder had noted that it was past it.
 
-**Test.** `recovery::rewind_breaks::what_leaves_no_keys_is_no_doubt_and_an_empty_match_comes_back`, and `across_gaps_it_is_exact_or_it_refuses`.
+**Test.** `recovery::rewind_breaks::what_leaves_no_keys_is_no_doubt_and_an_empty_match_comes_back`, `an_expiry_must_be_the_one_that_the_next_record_or_the_partition_tells_of`, and `across_gaps_it_is_exact_or_it_refuses`.
 
 **Cost.** A rewind asks each partition twice.

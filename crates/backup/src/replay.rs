@@ -96,8 +96,12 @@ impl Track {
             || self.last > self.whole.version && !self.base.name.is_empty()
     }
 
-    /// Adds a later part of a trade, whose keys nothing has changed meanwhile.
-    pub(crate) fn graft(&mut self, part: FeedRecord) {
+    /// Adds a later part of a trade, whose keys nothing has changed meanwhile. A name that has no image may have the `sum`
+    /// of an earlier life's trades.
+    pub(crate) fn graft(&mut self, part: FeedRecord, sum: Option<u64>) {
+        if self.base.name.is_empty() {
+            self.base.moment.trades = sum.map(|sum| Trades { sum, ..Trades::default() });
+        }
         self.grafts.insert(part.version, part);
     }
 

@@ -173,8 +173,15 @@ impl Course {
             };
             (point, next)
         }));
-        let last = u64::max(self.first_undone() - 1, self.early.map_or(0, |it| it.0));
-        self.is_erased = self.limit().is_some() && is_erased(last);
+        let early = self.early.map_or(0, |it| it.0);
+        self.is_erased = match (self.limit(), self.now) {
+            (Some(_), _) => is_erased(early.max(self.first_undone() - 1)),
+            // Its last change is the erasure, whether or not the recorder has that.
+            (None, Now::Is { version: last @ 1.., is_deleted: true, .. }) => {
+                early <= last && is_erased(last - 1)
+            }
+            (None, _) => false,
+        };
     }
 
     /// Below level 5 a restore does not name the version before it. Its own may follow that, or its generation may have it.
@@ -308,6 +315,11 @@ impl Course {
     pub(super) fn has_unread_trades(&self) -> bool {
         let has_read = |first, last| self.has_read(first, last);
         self.sums.has_unread(self.first_undone(), !self.gaps.is_empty(), has_read)
+    }
+
+    /// The sum of its trades at its limit, if a later record tells that.
+    pub(super) fn sum_at_limit(&self) -> Option<u64> {
+        self.sums.before(self.first_undone())
     }
 
     /// Whether its backup may not be what it has at the moment.

@@ -44,7 +44,7 @@ impl Images {
         let name = course.name.partition.clone();
         match record.event() {
             Event::Change if course.grafts(record.version) => {
-                self.tracks.entry(name).or_default().graft(record);
+                self.tracks.entry(name).or_default().graft(record, course.sum_at_limit());
             }
             // That a trade has read a name does not bring it into being.
             Event::Settings if !record.partners.is_empty() => {}

@@ -41,6 +41,11 @@ impl Sums {
         }
     }
 
+    /// Just before the first version from this one on that tells it.
+    pub(super) fn before(&self, version: u64) -> Option<u64> {
+        self.all.range(version..).next()?.1.0
+    }
+
     /// Whether the sum changes, below the version `end`, across versions that have not been read.
     pub(super) fn has_unread(
         &self,

@@ -20,7 +20,9 @@ use super::images::{Images, Outcome};
 use super::moment::Moment;
 use super::past::await_lag;
 use super::succession::{Service, Succession};
+use crate::chain::Break;
 use crate::cut::Name;
+use crate::image::{Expiry, Held, Image};
 use crate::replay::share_in_sum;
 
 const PARTITIONS: usize = 4;
@@ -399,5 +401,40 @@ fn something_must_show_that_the_edition_of_a_backup_served_at_the_moment() {
             succession.note(&FeedRecord { edition, event, time_ms, request_id, ..<_>::default() });
         }
         assert_eq!(succession.judge(is_serving), expected, "{records:?}");
+    }
+}
+
+#[test]
+fn an_expiry_must_be_the_one_that_the_next_record_or_the_partition_tells_of() {
+    for (has_next, expires_at_ms) in
+        [(true, None), (false, None), (true, Some(9)), (false, Some(9))]
+    {
+        let (mut moment, mut images) = (Moment::new(20), Images::default());
+        let course = moment.course_mut(&name(0));
+        course.now = Now::Is { version: 1, first_version: 0, is_deleted: false, expires_at_ms };
+        course.begin_at(1, 0);
+        let (partition, held) = (name(0).partition, Held { value: "50".into(), expiry: None });
+        let next =
+            FeedRecord { partition, version: 2, time_ms: 30, expires_at_ms, ..<_>::default() };
+        has_next.then(|| moment.note(&"local".into(), 40, &next));
+        moment.close("local", <_>::default(), |_, _| false);
+        let (expiry, keys) = (Expiry::new(Some(9), None), vec![("gold".into(), held)]);
+        images.begin(&moment.courses()[0], &Image { version: 1, expiry, keys, ..Image::default() });
+        let breaks = images.finish(&moment.courses()[0], 20).breaks;
+        assert_eq!(breaks, Vec::from_iter(expires_at_ms.is_none().then_some(Break::Expiry)));
+    }
+}
+
+#[test]
+fn a_name_whose_last_change_is_its_erasure_needs_no_record_of_that() {
+    for (version, is_deleted, is_sure) in [(2, true, true), (3, false, false), (4, true, false)] {
+        let (mut moment, mut images) = (Moment::new(20), Images::default());
+        let course = moment.course_mut(&name(0));
+        course.now = Now::Is { version, first_version: 0, is_deleted, expires_at_ms: None };
+        course.begin_at(1, 0);
+        moment.close("local", <_>::default(), |_, version| version < 2);
+        let keys = vec![("secret".into(), Held { value: "hunter2".into(), expiry: None })];
+        images.begin(&moment.courses()[0], &Image { version: 1, keys, ..Image::default() });
+        assert_eq!(images.finish(&moment.courses()[0], 20).breaks.is_empty(), is_sure);
     }
 }

@@ -95,7 +95,7 @@ fn check_exact(world: &World, time_ms: u64, states: &[State], seed: u64) {
         // Nobody had been told of such a trade, and its other half is gone.
         let is_gone = |it: &Hold| {
             let decider = &world.partitions[it.decider];
-            let state = &decider.past[time_ms as usize];
+            let state = &decider.past[it.id as usize];
             let was_undone = |(at, [_, lost_ms, restored_ms]): &(usize, [u64; 3])| {
                 *at == it.decider
                     && *restored_ms <= time_ms
@@ -128,6 +128,8 @@ fn judge(rules: Rules, harm: impl Fn(&mut World, &mut SmallRng)) -> (u64, u64) {
         let rules = Rules { is_level_4: seed % 2 == 1, is_narrow: seed % 3 == 0, ..rules };
         let mut world = World::draw(rules, random);
         (seed % 5 == 0).then(|| world.seal());
+        // The recorder may have begun only just before the backup.
+        world.trail.retain(|it| seed % 4 < 2 || it.1 >= BACKUP_MS);
         harm(&mut world, random);
         for time_ms in [(); 5].map(|()| random.random_range(BACKUP_MS..END_MS)) {
             let is_before_loss =

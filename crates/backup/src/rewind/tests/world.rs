@@ -189,6 +189,7 @@ impl World {
             }
             78..82 if is_idle && it.now.exists => self.delete(at),
             82..83 if is_idle && is_sound => self.erase(at, random.random()),
+            97..100 if is_idle && now_ms < BACKUP_MS => self.erase(at, false),
             83..86 => self.issue(random),
             86..88 if is_idle && is_sound && is_player && rules.most_skew_ms == 0 => {
                 let state = it.past[random.random_range(..now_ms) as usize].clone();
