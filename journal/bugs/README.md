@@ -281,6 +281,7 @@ Backups, restores, imports and lost zones.
 - [A rewind did not miss a file that had a partition's whole life](a-lost-file-that-nobody-missed.md)
 - [A rewind kept a trade, and undid what it had only read](a-trade-without-what-it-only-read.md)
 - [A name that was deleted before the recorder began made every rewind refuse](a-deleted-name-doubted-every-rewind.md)
+- [A change that a fast clock had dated hid all later ones from a rewind](a-change-dated-a-week-ahead.md)
 - [A write from a clock that was ahead applied again after a rewind](a-write-that-applied-again-after-a-rewind.md)
 - [No rewind reached the time just after a whole restore](no-rewind-just-after-a-whole-restore.md)
 - [A player's rewind was called done after another had undone it](a-rewind-that-was-called-done.md)

@@ -17,6 +17,9 @@ use crate::cut::Name;
 /// How far the time in a request ID may be ahead of the agreed time.
 const ID_LEAD_MS: u64 = 60_000;
 
+/// How far two nodes' agreed times may differ.
+pub(super) const SKEW_MS: u64 = 1000;
+
 /// A version and a step.
 type Point = (u64, u64);
 
@@ -42,6 +45,31 @@ pub(super) struct Course {
     is_born_late: bool,
     /// Whether what it had at the moment has been erased since, so that no restore loads it.
     is_erased: bool,
+    dates: Dates,
+}
+
+/// When a record was made, as far as its time says.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum When {
+    Early,
+    Late,
+    /// Its time has yet to come, so its leader's clock was wrong.
+    Unknown,
+}
+
+/// What shows whether the records' times agree with their order.
+#[derive(Default)]
+struct Dates {
+    /// Of the last early record.
+    early_ms: u64,
+    /// Of each in [`Course::late`].
+    late_ms: BTreeMap<Point, u64>,
+    /// The records of [`When::Unknown`].
+    unknown: BTreeMap<Point, Next>,
+    /// The highest version that its backup has, and that has a late time.
+    saved_late: Option<u64>,
+    /// Whether they leave its limit in doubt.
+    are_wrong: bool,
 }
 
 /// What the partition says now.
@@ -94,6 +122,7 @@ impl Course {
             grafts,
             is_born_late,
             is_erased,
+            dates: Dates::default(),
         }
     }
 
@@ -104,8 +133,9 @@ impl Course {
     }
 
     /// A gap has no time, and a state only that of its file.
-    pub(super) fn note(&mut self, record: &FeedRecord, is_late: bool) {
-        let (version, event) = (record.version, record.event());
+    pub(super) fn note(&mut self, record: &FeedRecord, when: When) {
+        let (version, event, is_late) = (record.version, record.event(), when != When::Early);
+        let point = (version, record.step);
         if matches!(event, Event::Change | Event::Restored | Event::Replaced) {
             self.note_version(version);
         }
@@ -118,8 +148,16 @@ impl Course {
         match event {
             Event::Gap => _ = self.gaps.insert((version, record.step)),
             Event::State if is_late => {}
+            _ if is_late && self.base.is_some_and(|base| point <= (base, 0)) => {
+                let late = (when == When::Late).then_some(version);
+                self.dates.saved_late = self.dates.saved_late.max(late);
+            }
+            _ if when == When::Unknown => _ = self.dates.unknown.insert(point, next_of(record)),
             _ if is_late => self.note_late(record),
-            _ => self.early = self.early.max(Some((version, record.step))),
+            _ if Some(point) > self.early => {
+                (self.early, self.dates.early_ms) = (Some(point), record.time_ms);
+            }
+            _ => {}
         }
     }
 
@@ -128,6 +166,7 @@ impl Course {
         let first = self.run_of(version).map_or(version, |(first, _)| first);
         if self.late.range((first, 0)..point).next().is_none() {
             self.late.insert(point, next_of(record));
+            self.dates.late_ms.insert(point, record.time_ms);
         }
         if matches!(record.event(), Event::Restored | Event::Replaced) || is_deletion(record) {
             self.wipes.insert(version);
@@ -157,7 +196,7 @@ impl Course {
             self.link(version, may_be_pruned);
         }
         let first = self.first_standing();
-        let limit = self.late.range((first, 0)..).next().map(|(point, next)| (*point, *next));
+        let limit = self.first_late(first);
         self.late = BTreeMap::from_iter(limit.map(|(point @ (version, step), next)| {
             let restore = self.restores.get(&version).filter(|_| step == 0);
             let next = match (restore.map_or(next, |it| it.next), self.now) {
@@ -182,6 +221,23 @@ impl Course {
             }
             (None, _) => false,
         };
+    }
+
+    /// From this version on. A record with no true time is early if an early one follows it.
+    fn first_late(&mut self, version: u64) -> Option<(Point, Next)> {
+        let Dates { early_ms, late_ms, unknown, are_wrong, .. } = &mut self.dates;
+        let late = self.late.range((version, 0)..).next();
+        let unknown = unknown.range((version, 0)..).find(|it| Some(*it.0) > self.early);
+        let (point, next) = late.into_iter().chain(unknown).min_by_key(|it| it.0)?;
+        *are_wrong = late_ms
+            .get(point)
+            .is_none_or(|at_ms| Some(*point) < self.early && *at_ms > *early_ms + SKEW_MS);
+        Some((*point, *next))
+    }
+
+    /// Whether its records' times do not say where the moment is among them.
+    pub(super) fn is_misdated(&self) -> bool {
+        self.dates.are_wrong && !self.is_erased
     }
 
     /// Below level 5 a restore does not name the version before it. Its own may follow that, or its generation may have it.
@@ -228,7 +284,7 @@ impl Course {
 
     /// Whether its backup has a change from after the moment.
     pub(super) fn is_saved_late(&self) -> bool {
-        self.base.is_some_and(|base| self.limit().is_some_and(|(limit, _)| limit <= (base, 0)))
+        self.dates.saved_late >= Some(self.first_standing())
     }
 
     /// Whether its first record is of a restore, and is late.

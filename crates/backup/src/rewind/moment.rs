@@ -16,17 +16,16 @@ use bytes::Bytes;
 use edgeward_client::api::FeedRecord;
 use edgeward_client::api::feed_record::Event;
 
-use super::course::{Course, Coverage};
+use super::course::{Course, Coverage, SKEW_MS, When};
 use crate::clock::timestamp;
 use crate::cut::Name;
 use crate::loader::hash;
 use crate::replay::copy;
 
-/// How far two nodes' agreed times may differ. A lowering that undoes anything older is a doubt.
-const SKEW_MS: u64 = 1000;
-
 pub(super) struct Moment {
     pub(super) time_ms: u64,
+    /// No record can truly be later.
+    pub(super) present_ms: u64,
     numbers: BTreeMap<Name, usize>,
     courses: Vec<Course>,
     trades: BTreeMap<String, Trade>,
@@ -61,7 +60,7 @@ struct Part {
 impl Moment {
     pub(super) fn new(time_ms: u64) -> Self {
         let (numbers, courses, trades, last_file_ms) = Default::default();
-        Self { time_ms, numbers, courses, trades, last_file_ms }
+        Self { time_ms, present_ms: u64::MAX, numbers, courses, trades, last_file_ms }
     }
 
     pub(super) fn course(&self, name: &Name) -> Option<&Course> {
@@ -92,9 +91,13 @@ impl Moment {
         let name = Name { keyspace: keyspace.clone(), partition: record.partition.clone() };
         let (partition, &FeedRecord { version, time_ms, was_empty, .. }) =
             (self.number(&name), record);
-        let is_late = if record.event() == Event::State { file_ms } else { time_ms } > self.time_ms;
-        self.courses[partition].note(record, is_late);
-        if time_ms <= self.time_ms {
+        let when = match if record.event() == Event::State { file_ms } else { time_ms } {
+            at_ms if at_ms <= self.time_ms => When::Early,
+            at_ms if at_ms <= self.present_ms => When::Late,
+            _ => When::Unknown,
+        };
+        self.courses[partition].note(record, when);
+        if time_ms <= self.time_ms || when == When::Unknown {
             self.last_file_ms = self.last_file_ms.max(file_ms);
         }
         if record.partners.is_empty() {
@@ -155,6 +158,10 @@ impl Moment {
             !trade.parts.is_empty()
         });
         let (kept, mut doubts) = self.lower();
+        let misdated = self.courses.iter().filter(|it| it.is_misdated() && is_wanted(&it.name));
+        doubts.extend(misdated.map(|Course { name, .. }| {
+            format!("a wrong clock has dated changes of {name}, which may be from before that time")
+        }));
         for (trade, _) in self.trades.values().zip(&kept).filter(|it| *it.1) {
             for part in &trade.parts {
                 let course = &mut self.courses[part.partition];

@@ -32,6 +32,8 @@ use crate::{Admin, Backup, Erasures, Manifest, Target, Trail};
 const RECORDER_TIME: Duration = Duration::from_secs(10);
 /// The same once the cluster has failed to say how far that has come, as it does for 10 s after a node's restart.
 const RECORDER_TIME_IN_TROUBLE: Duration = Duration::from_secs(20);
+/// Clients go on writing while a trail's files are listed.
+const LISTING_MS: u64 = 60_000;
 const PAUSE: Duration = Duration::from_millis(100);
 
 pub(super) struct Past {
@@ -219,6 +221,7 @@ impl Past {
         let passed_ms = self.trail.reach().await?.first_passed(self.span, self.as_of_ms);
         let (name, edition) = (self.name.clone(), edition_number(self.manifest().address()));
         let mut succession = Succession::new(edition, self.as_of_ms);
+        moment.present_ms = admin.clock.now().ms + LISTING_MS;
         let note = |file_ms, it: FeedRecord| {
             succession.note(&it);
             self.is_own(&it, target).then(|| moment.note(&name, file_ms, &it));

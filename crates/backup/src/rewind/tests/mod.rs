@@ -438,3 +438,29 @@ fn a_name_whose_last_change_is_its_erasure_needs_no_record_of_that() {
         assert_eq!(images.finish(&moment.courses()[0], 20).breaks.is_empty(), is_sure);
     }
 }
+
+#[test]
+fn a_change_that_a_fast_clock_has_dated_hides_no_later_ones() {
+    // The times of three changes, how many the backup has, and the version that is given.
+    for (times_ms, saved, expected) in [
+        ([10, 9_000_000, 30], 0, Some(3)),
+        ([10, 9_000_000, 30], 2, Some(3)),
+        ([10, 5000, 30], 2, Some(3)),
+        ([10, 60, 9_000_000], 0, Some(1)),
+        ([10, 5000, 30], 0, None),
+        ([10, 9_000_000, 60], 0, None),
+    ] {
+        let (mut world, mut images) = (World::default(), Images::default());
+        (1..).zip(times_ms).for_each(|(id, at_ms)| world.apply((id, (0, 0), None), at_ms, 1));
+        let mut moment = Moment::new(50);
+        moment.present_ms = 100_000;
+        (saved > 0).then(|| moment.course_mut(&name(0)).begin_at(saved, 0));
+        world.records.iter().for_each(|it| moment.note(&"local".into(), it.time_ms, it));
+        moment.close("local", <_>::default(), |_, _| false);
+        let (is_sure, course) = (moment.settle(|_| true).is_empty(), &moment.courses()[0]);
+        images.begin(course, &Image { version: saved, ..Image::default() });
+        let read = world.records.iter().filter(|it| it.time_ms <= moment.last_file_ms);
+        read.for_each(|it| images.add(course, it.clone()));
+        assert_eq!(is_sure.then(|| images.finish(course, 50).version), expected, "{times_ms:?}");
+    }
+}
