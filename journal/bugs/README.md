@@ -288,6 +288,7 @@ Backups, restores, imports and lost zones.
 
 ## Hangs
 
+- [A feed's own reads of the disk kept it from ever finishing them](a-feed-that-its-own-reads-kept-out.md)
 - [Nodes with slow clocks could not start on a fresh certificate](a-slow-clock-that-stopped-a-start.md)
 - [Clocks that were ahead for seconds locked every client out for months](certificates-renewed-by-a-wrong-clock.md)
 - [A timer was 8 s late when its leader died](timers-beside-a-dead-leader.md)

@@ -4,7 +4,7 @@
 
 **How it showed.** A group that was one change and 3 s behind lost it, while 175 older ones were kept for an idle group.
 
-**Cause.** The largest backlogs were shed, whoever lacked them. A feed whose last group was removed also stayed in the count.
+**Cause.** The largest backlogs were shed, whoever lacked them.
 
 **Fix.** A backlog ranks with the most prompt group that its shedding would cost, and only then by size.
 

@@ -2,6 +2,7 @@
 
 mod deposed;
 mod disk;
+mod feeding;
 mod fences;
 mod group;
 mod host;

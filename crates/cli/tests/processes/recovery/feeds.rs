@@ -370,19 +370,22 @@ async fn a_group_begins_only_once_a_frozen_node_leads_nothing() {
         let put = async |name: &String| client.partition("local", name.clone()).put("k", "v").await;
         try_join_all(names.iter().map(put)).await.unwrap()
     };
-    assert!(write().await.iter().any(|it| it.leader == Some(2)));
+    let leads_taken = async || {
+        let mut sum = 0;
+        for node in [0, 1] {
+            let status =
+                client.cluster(Some(node)).await.unwrap().get_status(GetStatusRequest {}).await;
+            let events = status.unwrap().into_inner().events.unwrap();
+            sum += events.elections + events.takeovers;
+        }
+        sum
+    };
+    let before = leads_taken().await;
+    let led = write().await.iter().filter(|it| it.leader == Some(2)).count() as u64;
     cluster.pause(frozen).unwrap();
-    cluster.until_metric(NodeId(0), "partitions_leaderless", |it| it > 0.0);
+    [0, 1].into_iter().for_each(|it| cluster.until_metric(NodeId(it), "peers_down", |it| it > 0.0));
     cluster.run("keyspace alter local --feed audit");
-    for node in [NodeId(0), NodeId(1)] {
-        let status = client
-            .cluster(Some(node.0.into()))
-            .await
-            .unwrap()
-            .get_status(GetStatusRequest {})
-            .await;
-        assert_eq!(status.unwrap().into_inner().stats.unwrap().leaderless, 0);
-    }
+    assert!(leads_taken().await >= before + led, "it led {led}");
     cluster.resume(frozen).unwrap();
     write().await;
     let is_done = |it: &Told| names.iter().all(|name| !it.of(name).is_empty());
