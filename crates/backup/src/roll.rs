@@ -4,6 +4,7 @@
 //! lacks had ended, whatever older records say. `dealings` finishes the trades of what is rolled.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use anyhow::Result;
 use bytes::Bytes;
@@ -21,6 +22,9 @@ use crate::take::describe;
 use crate::trail::Trail;
 use crate::{Admin, Backup, Erasures, Holdings, Place, Survey};
 
+/// A trail that was written within this time is taken to have outlasted the loss.
+const CURRENT_MS: u64 = 60_000;
+
 /// What the trails have added to the backups.
 #[derive(Default)]
 pub struct Rolled {
@@ -30,6 +34,8 @@ pub struct Rolled {
     pub trails: Vec<(Place, Option<u64>)>,
     /// What they lack, and the trades that stay cut.
     pub risks: BTreeSet<String>,
+    /// The keyspaces whose trails reach the present, so that those risks have all their trades.
+    pub followed: BTreeSet<String>,
 }
 
 /// One keyspace that is rolled.
@@ -41,6 +47,8 @@ struct Rolling<'a> {
     copies: BTreeMap<Bytes, LastCopy>,
     /// The version of each partition in the newest complete backup, and when that began.
     saved: (BTreeMap<Bytes, u64>, u64),
+    /// Its trails are read from this time on.
+    from_ms: u64,
     /// The files that its trails lack, each with its time.
     missing: Vec<(u64, String)>,
     /// When each of the others last began afresh.
@@ -87,6 +95,10 @@ pub async fn roll(
         }
         it.read(survey, &mut dealings).await?;
     }
+    read_partners(&all, survey, &mut dealings, &mut rolled).await?;
+    let now_ms = if all.is_empty() { 0 } else { admin.now_ms(survey.keyspace()).await? };
+    let current = rolled.trails.iter().filter(|it| it.1.is_some_and(|it| it + CURRENT_MS > now_ms));
+    rolled.followed.extend(current.filter_map(|it| Some(Trail::at(&it.0)?.keyspace().into())));
     let (times, mut images) = (dealings.times(), BTreeMap::new());
     let mut outcomes = Vec::from_iter(all.iter_mut().map(|it| it.finish(survey, &times)));
     for (it, outcome) in all.iter().zip(&mut outcomes) {
@@ -106,6 +118,33 @@ pub async fn roll(
         rolled.salvages.extend(it.save(admin, survey, images, are_kept).await?);
     }
     Ok(rolled)
+}
+
+/// Other keyspaces' trails have the other parts of trades, which a busy partner soon forgets.
+async fn read_partners(
+    all: &[Rolling<'_>],
+    survey: &Survey,
+    dealings: &mut Dealings,
+    rolled: &mut Rolled,
+) -> Result<()> {
+    let Some(Rolling { trails, from_ms, .. }) = all.first() else { return Ok(()) };
+    let is_other = |it: &Trail| {
+        it.cluster_id() == trails[0].cluster_id()
+            && all.iter().all(|own| public_name(own.edition) != it.keyspace())
+    };
+    for trail in trails[0].place.siblings().await?.iter().filter_map(Trail::at).filter(is_other) {
+        let keyspace = Arc::<str>::from(trail.keyspace());
+        let note = |_, it: FeedRecord| {
+            let name = Name { keyspace: keyspace.clone(), partition: it.partition.clone() };
+            dealings.note(&name, &it, |it| is_lost(survey, it));
+        };
+        // It only adds to what the partners say themselves, so it must not stop the recovery.
+        match trail.visit(*from_ms..u64::MAX, |_, _| {}, note).await {
+            Ok(_) => rolled.trails.push((trail.place.clone(), trail.end_ms().await?)),
+            Err(error) => _ = rolled.risks.insert(format!("{error:#}")),
+        }
+    }
+    Ok(())
 }
 
 fn is_lost(survey: &Survey, Name { keyspace, partition }: &Name) -> bool {
@@ -149,7 +188,7 @@ impl<'a> Rolling<'a> {
                 trails.insert(root.to_string(), trail);
             }
         }
-        let (trails, (tracks, copies, saved, missing, births_ms)) =
+        let (trails, (tracks, copies, saved, from_ms, missing, births_ms)) =
             (Vec::from_iter(trails.into_values()), Default::default());
         Ok((!trails.is_empty()).then_some(Self {
             edition,
@@ -158,6 +197,7 @@ impl<'a> Rolling<'a> {
             tracks,
             copies,
             saved,
+            from_ms,
             missing,
             births_ms,
         }))
@@ -188,8 +228,10 @@ impl<'a> Rolling<'a> {
             };
             backup.verify_each(begin).await?;
         }
-        self.saved.1 = newest.map_or(0, |it| it.started_ms);
+        (self.saved.1, self.from_ms) =
+            newest.map_or((0, 0), |it| (it.started_ms, it.trail_from_ms()));
         let (trails, edition) = (std::mem::take(&mut self.trails), edition_number(self.edition));
+        let from_ms = self.from_ms;
         for trail in &trails {
             let add = |file_ms, record: FeedRecord| {
                 if record.edition == edition {
@@ -199,10 +241,7 @@ impl<'a> Rolling<'a> {
                     self.add(file_ms, record, is_own);
                 }
             };
-            let missing = trail
-                .visit(newest.map_or(0, |it| it.trail_from_ms())..u64::MAX, |_, _| {}, add)
-                .await?
-                .into_iter();
+            let missing = trail.visit(from_ms..u64::MAX, |_, _| {}, add).await?.into_iter();
             self.missing.extend(
                 missing.map(|(time_ms, file)| (time_ms, format!("{}/{file}", trail.place))),
             );

@@ -311,6 +311,9 @@ fn loss(replacement @ Replacement { partition, saved }: &Replacement) -> String 
 /// Leaves out what the trails have shown already.
 fn warn_of_risks(Risks { named, unasked, forgetful }: &Risks, rolled: &Rolled) {
     named.difference(&rolled.risks).for_each(|risk| eprintln!("warning: {risk}."));
+    let is_unshown =
+        |it: &&String| it.split_once('/').is_none_or(|it| !rolled.followed.contains(it.0));
+    let forgetful = &Vec::from_iter(forgetful.iter().filter(is_unshown).cloned());
     for (names, why) in
         [(unasked, "could not be asked"), (forgetful, "remember too few partners to say")]
     {

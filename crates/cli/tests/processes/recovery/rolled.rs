@@ -164,3 +164,28 @@ async fn a_trade_with_a_match_whose_registry_is_lost_too_is_named() {
     assert!(said.contains("local/ada may go back to before its last trade with games/"), "{said}");
     assert!(output.status.success(), "{said}");
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_trade_that_a_shop_has_forgotten_is_named_from_the_trail_of_its_keyspace() {
+    let cluster = TestCluster::running(3, &[]);
+    cluster.run("keyspace create shops");
+    let (ada, survivor) = (place(&cluster, "ada", "z2").await, cluster.client_at("z0-s0").await);
+    let shop = survivor.partition("shops", "shop");
+    shop.put("gold", "0").await.unwrap();
+    // Her keyspace's recorder is away, and the shop's is not.
+    let (recorder, backup) = cluster.follow();
+    drop(recorder);
+    let _recorder = cluster.follow_all(&["shops"]);
+    let others = (0..20).map(|it| survivor.partition("shops", format!("buyer-{it}")));
+    for buyer in [seen_by(&survivor, &ada)].into_iter().chain(others) {
+        let pay = |delta| Transaction::new().add("gold", delta);
+        survivor.trade([(&buyer, pay(-1)), (&shop, pay(1))]).await.unwrap();
+    }
+    cluster.until_recorded("shops/shop", "\"21\"");
+    cluster.zone("z2").into_iter().for_each(|node| cluster.kill(node).unwrap());
+    let said = cluster.restore_z2(&backup);
+    assert!(
+        said.contains("local/ada may go back to before its last trade with shops/shop"),
+        "{said}"
+    );
+}
