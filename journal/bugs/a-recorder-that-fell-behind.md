@@ -6,7 +6,7 @@
 
 **Cause.** It took one batch from each node, waited 250 ms, wrote, and only then asked again. A batch had at most 1 MiB of a partition.
 
-**Fix.** Four consumers read while one file is written, and the wait counts from the last file's start. A gap is noted before it is acknowledged, and the next backup must begin after it. Until then the catalog marks the group, so that the check fails even if the recorder dies. A mark in the nodes' memory would have gone with a restart.
+**Fix.** Four consumers read while one file is written, and the wait counts from the last file's start. A gap is noted before it is acknowledged, and the next backup must begin after it. Until then the catalog marks the group, so that the check fails even if the recorder dies. A mark in the nodes' memory would have gone with a restart. While gaps keep coming, the rest between backups doubles up to an hour, since each is kept.
 
 A partition's next batch comes only once the last is durable, so a recorder's group gets batches of 14 MiB. Its lease grows with the time of a write.
 Into a store that takes 200 ms, on four crowded cores and without optimization, that took one hot partition from 7 to 22 MB a second, and 50 on one node from 28 to 46.

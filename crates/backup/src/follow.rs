@@ -19,7 +19,7 @@ use tokio::time::{Instant, sleep_until};
 use crate::progress::note_progress;
 use crate::reach::{Note, Reach};
 use crate::trail::{Label, Trail};
-use crate::upkeep::{Kept, Upkeep};
+use crate::upkeep::{Kept, Rest, Upkeep};
 use crate::{Admin, Place};
 
 /// How the name of each recorder's group begins.
@@ -47,6 +47,7 @@ pub struct Recorder<'a> {
     /// Its name within the trail.
     last_file: RefCell<String>,
     broken: Notify,
+    rest: Cell<Rest>,
 }
 
 impl<'a> Recorder<'a> {
@@ -69,8 +70,8 @@ impl<'a> Recorder<'a> {
             trail.note(&Note::Joined(number, group.clone(), now.ms)).await?;
         }
         let last_file = trail.last_file().await?.unwrap_or_default().1.into();
-        let (edition, write_time, broken) = Default::default();
-        Ok(Self { admin, root, trail, group, edition, write_time, last_file, broken })
+        let (edition, write_time, broken, rest) = Default::default();
+        Ok(Self { admin, root, trail, group, edition, write_time, last_file, broken, rest })
     }
 
     /// Its group, and where it writes.
@@ -142,10 +143,10 @@ impl<'a> Recorder<'a> {
     /// Takes a backup of all that is followed into the location, unless that has a complete cut which the trails go on
     /// from without a break. Deletes what no moment within `keep` needs.
     pub async fn keep_up(&self, keep: Duration) -> Result<Kept> {
-        let Self { admin, root, ref trail, ref group, .. } = *self;
+        let Self { admin, root, ref trail, ref group, ref rest, .. } = *self;
         let (own, _) = settle_group(admin, trail, group.clone()).await?;
         ensure!(own == *group, "another recorder has given {} the group {own}", trail.place);
-        Upkeep { admin, root, trail, group }.run(keep).await
+        Upkeep { admin, root, trail, group, rest }.run(keep).await
     }
 }
 
@@ -169,7 +170,9 @@ async fn settle_group(
     let group = match label {
         Some(label) => label.group,
         None => {
-            let last = notes.iter().filter_map(Note::span).max();
+            let fed = groups_of(admin, trail.keyspace()).await?;
+            let is_fed = |group| fed.iter().any(|it| it == group);
+            let last = notes.iter().filter_map(Note::span).max_by_key(|it| (is_fed(it.1), *it));
             let group = last.map_or(otherwise, |(_, group)| group.into());
             trail.set_label(&Label { group: group.clone(), since_ms: None }).await?;
             group

@@ -3,10 +3,12 @@
 //! **The rule: a moment needs the last cut before it, and every hour since.** So nothing is deleted unless a cut that
 //! is older than the time to keep has taken its place.
 
+use std::cell::Cell;
 use std::collections::BTreeMap;
-use std::time::Duration;
+use std::ops::Range;
+use std::time::{Duration, Instant};
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Result, ensure};
 use edgeward_client::api::MarkRecorderRequest;
 
 use crate::clock::SKEW_MS;
@@ -18,6 +20,8 @@ use crate::{Admin, Backup, Erasures, Manifest, Place, Trail};
 
 /// What is kept for no longer than this beyond the time to keep is not scrubbed, since that reads all of it.
 const OVERDUE_MS: u64 = 2 * 3_600_000;
+
+const RESTS: Range<Duration> = Duration::from_secs(50)..Duration::from_secs(3600);
 
 /// What one round of upkeep has done.
 #[derive(Default)]
@@ -33,6 +37,16 @@ pub(crate) struct Upkeep<'a> {
     pub(crate) root: &'a Place,
     pub(crate) trail: &'a Trail,
     pub(crate) group: &'a str,
+    pub(crate) rest: &'a Cell<Rest>,
+}
+
+/// Spaces out the backups that a lasting overload calls for, since each is kept.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Rest {
+    /// When the last of them ended, and how long until the next.
+    last: Option<(Instant, Duration)>,
+    /// Whether the last backup was no complete cut.
+    was_in_vain: bool,
 }
 
 /// The trails that are followed into one location, with what a backup of each keyspace must be of and begin after.
@@ -41,28 +55,64 @@ struct Followed {
     needs: BTreeMap<String, (String, u64)>,
 }
 
+impl Rest {
+    fn is_over(self, now: Instant) -> bool {
+        self.last.is_none_or(|(at, length)| now >= at + length)
+    }
+
+    /// It doubles for as long as another is needed soon after each.
+    fn begin(&mut self, now: Instant) {
+        let doubled = self.last.filter(|(at, it)| now < *at + 3 * *it).map(|(_, it)| 2 * it);
+        self.last = Some((now, doubled.map_or(RESTS.start, |it| it.min(RESTS.end))));
+    }
+}
+
 impl Upkeep<'_> {
     pub(crate) async fn run(&self, keep: Duration) -> Result<Kept> {
         let followed = self.followed().await?;
+        let all = Vec::from_iter(&followed.trails);
+        let (taken, has_own) = match self.has_base(&followed, &all).await? {
+            true => (Ok(Vec::new()), true),
+            // Another gap may come meanwhile.
+            false => (
+                self.back_up(&followed).await,
+                self.has_base(&self.followed().await?, &[self.trail]).await?,
+            ),
+        };
+        self.mark(!has_own).await?;
+        Ok(Kept { deleted: self.prune(&all, keep).await?, taken: taken? })
+    }
+
+    async fn back_up(&self, followed: &Followed) -> Result<Vec<Backup>> {
         let (all, own) = (Vec::from_iter(&followed.trails), self.trail.keyspace());
-        if self.has_base(&followed, &all).await? {
-            self.mark(false).await?;
-            return Ok(Kept { deleted: self.prune(&all, keep).await?, ..Kept::default() });
+        let has_own = all.len() > 1 && self.has_base(followed, &[self.trail]).await?;
+        let (mut rest, mut spans_ms) = (self.rest.get(), BTreeMap::new());
+        for trail in &all {
+            spans_ms.insert(
+                trail.keyspace(),
+                trail.reach().await?.present().map_or(0, |it| it.since_ms),
+            );
         }
-        let has_own = all.len() > 1 && self.has_base(&followed, &[self.trail]).await?;
-        if !has_own && self.trail.reach().await?.gap_ms > 0 {
+        let but_for_gaps = |it: &Manifest| {
+            followed.needs[&it.keyspace].0 == it.address()
+                && it.started_ms >= spans_ms[&*it.keyspace]
+        };
+        let is_for_gap = Trail::bases(&all, but_for_gaps).await?.is_some();
+        if is_for_gap && !has_own {
             self.mark(true).await?;
         }
-        let taken =
-            match self.take(&followed, &Vec::from_iter(all.iter().map(|it| it.keyspace()))).await {
-                // Another keyspace's trouble must not leave this one with no backup.
-                Err(_) if all.len() > 1 && !has_own => self.take(&followed, &[own]).await,
-                taken => taken,
-            };
-        // Another gap may have come meanwhile.
-        let has_own = self.has_base(&self.followed().await?, &[self.trail]).await?;
-        self.mark(!has_own).await?;
-        Ok(Kept { taken: taken?, ..Kept::default() })
+        if (is_for_gap || rest.was_in_vain) && !rest.is_over(Instant::now()) {
+            return Ok(Vec::new());
+        }
+        let taken = match self.take(followed, &Vec::from_iter(spans_ms.into_keys())).await {
+            // Another keyspace's trouble must not leave this one with no backup.
+            Err(_) if all.len() > 1 && !has_own => self.take(followed, &[own]).await,
+            taken => taken,
+        }?;
+        rest.was_in_vain = taken.iter().any(|it| !it.manifest.is_complete());
+        (is_for_gap || rest.was_in_vain).then(|| rest.begin(Instant::now()));
+        self.rest.set(rest);
+        Ok(taken)
     }
 
     /// Those of this cluster whose keyspaces still keep changes for them.
@@ -110,12 +160,7 @@ impl Upkeep<'_> {
             it.started_ms = since_ms.clamp(it.started_ms, it.started_ms + SKEW_MS);
             it.name += &self.trail.suffix_of_own_backups();
         }
-        let taken = take_verified(self.admin, manifests, self.root, false).await?;
-        if let Some(first) = taken.iter().find(|it| !it.manifest.is_complete()) {
-            delete_all(&Vec::from_iter(taken.iter().map(|it| it.place.clone()))).await?;
-            bail!("the backup of {} was no complete cut", first.manifest.keyspace);
-        }
-        Ok(taken)
+        take_verified(self.admin, manifests, self.root, false).await
     }
 
     /// Tells the cluster, unless that knows.
@@ -175,5 +220,21 @@ impl Upkeep<'_> {
             }
         }
         self.trail.note(&Note::Scrubbed(now.ms, erasures.sum())).await.map(|()| deleted)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn backups_for_gaps_that_keep_coming_thin_out_to_one_an_hour() {
+        let (mut rest, start) = (Rest::default(), Instant::now());
+        let mut count_in = |minutes: Range<u64>| {
+            let times = minutes.map(|it| start + Duration::from_secs(60 * it));
+            times.filter(|now| rest.is_over(*now).then(|| rest.begin(*now)).is_some()).count()
+        };
+        assert_eq!([count_in(0..2), count_in(2..600), count_in(600..1200)], [2, 14, 10]);
+        assert_eq!(count_in(2000..2002), 2, "after a quiet time, the next gap is seen to at once");
     }
 }

@@ -16,6 +16,7 @@ use tokio::time::{sleep, timeout};
 
 use super::pacing::Pacing;
 use super::schedule::serve_metrics;
+use super::transfers::warn_of_cut;
 use crate::connection::Options;
 
 const RETRY_AFTER: Duration = Duration::from_secs(2);
@@ -97,7 +98,10 @@ impl Follow {
                 let kept = async { (turn.lock().await, recorder.keep_up(self.keep).await).1 };
                 match kept.await {
                     Ok(Kept { taken, deleted }) => {
-                        taken.iter().for_each(|Backup { place, .. }| eprintln!("Took {place}"));
+                        for Backup { place, manifest } in &taken {
+                            eprintln!("Took {place}");
+                            warn_of_cut(manifest);
+                        }
                         deleted.iter().for_each(|place| eprintln!("Deleted {place}"));
                     }
                     Err(error) => job.fail("back up or prune", &error),
