@@ -468,3 +468,4 @@ Checks that were wrong, too kind, or dependent on timing.
 - [Python let go of changes, and of writes' fates, too soon](python-let-go-too-soon.md).
 - [Clients stayed at a site that could not serve them](a-site-without-its-uplink.md).
 - [`edgeward feed` and `edgeward timers` ended wrongly](how-a-consumer-command-ends.md).
+- [Players' watches stood still](watches-that-stood-still.md), and three smaller faults of the SDKs.

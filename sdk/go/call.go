@@ -202,6 +202,17 @@ func (c *call) renew(now time.Time) bool {
 	return isDue
 }
 
+// pause comes before its next retry, on top of the wait that a node has asked for.
+//
+// A player's calls all wait for one rate, and the first to come back takes it. So among patient
+// calls, that must be the one which has been refused most often.
+func (c *call) pause(wait time.Duration) time.Duration {
+	if c.isPatient && wait >= backoffMax {
+		return jitter(64 * time.Millisecond >> min(c.attempts, 8))
+	}
+	return backoff(backoffMin, backoffMax, c.attempts)
+}
+
 // excuse keeps a patient call's time from running during a wait that a node has asked for.
 func (c *call) excuse(wait time.Duration) {
 	if c.isPatient {

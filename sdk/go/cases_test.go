@@ -53,6 +53,7 @@ type step struct {
 	Error, Refuse                  *scriptedError
 	Silent, Avoid, Slow, Receiving *bool
 	CutOff                         *bool `json:"cut_off"`
+	Deaf                           *bool
 	Room                           *uint64
 	DestinationLimit               *uint32 `json:"destination_limit"`
 	MaxWait                        *uint32 `json:"max_wait_ms"`
@@ -322,7 +323,7 @@ type scriptedNode struct {
 	stream *scriptedStream
 
 	silent, avoid, slow, receiving bool
-	cutOff                         bool
+	cutOff, deaf                   bool
 	callLimit, demand              uint64
 	destinationLimit               uint32
 	maxWaitMs, minTimeMs           uint32
@@ -383,8 +384,8 @@ func (n *scriptedNode) take(s *scriptedStream, batch *pb.CallBatch) {
 			replies = append(replies, &pb.Reply{Tag: call.Tag, Response: &pb.Reply_Error{Error: n.refusal}})
 		}
 	}
-	if batch.Ping || replies != nil {
-		n.say(batch.Ping, replies...)
+	if pong := batch.Ping && !n.deaf; pong || replies != nil {
+		n.say(pong, replies...)
 	}
 }
 
@@ -400,7 +401,7 @@ func (n *scriptedNode) say(pong bool, replies ...*pb.Reply) {
 
 func (n *scriptedNode) set(s step) {
 	wasSilent := n.silent
-	n.cutOff = *cmp.Or(s.CutOff, &n.cutOff)
+	n.cutOff, n.deaf = *cmp.Or(s.CutOff, &n.cutOff), *cmp.Or(s.Deaf, &n.deaf)
 	n.silent, n.avoid, n.slow = *cmp.Or(s.Silent, &n.silent), *cmp.Or(s.Avoid, &n.avoid), *cmp.Or(s.Slow, &n.slow)
 	n.maxWaitMs, n.minTimeMs = *cmp.Or(s.MaxWait, &n.maxWaitMs), *cmp.Or(s.MinTime, &n.minTimeMs)
 	n.receiving = *cmp.Or(s.Receiving, &n.receiving)

@@ -15,6 +15,9 @@ import (
 // The client's link counts as slow for this long after a message was seen to cross it slowly.
 const slowLinkFor = 2 * time.Second
 
+// For how long after a reply more may be on their way.
+const delivering = 2 * time.Second
+
 // dispatcher decides where and when each call is sent, sent again or given up, as
 // docs/reference/sdk-behaviour.md specifies.
 //
@@ -133,7 +136,9 @@ func (d *dispatcher) handleTimer(c *call) {
 	if c.place == ended || now.Before(c.due) {
 		return // The call moved on while its goroutine waited for the lock.
 	}
-	switch isRenewed := now.Before(d.linkSlowUntil) && c.renew(now); {
+	// A node answers every call in time, so one that is late while replies arrive is behind those.
+	isBehind := c.place == sent && now.Sub(c.stream.servedAt) < delivering
+	switch isRenewed := (isBehind || now.Before(d.linkSlowUntil)) && c.renew(now); {
 	case isRenewed && c.place == sent:
 		c.wakeAt(now, c.deadline)
 	case isRenewed && c.place != resting:
@@ -177,7 +182,9 @@ func (d *dispatcher) handleBatch(s *stream, batch *pb.ReplyBatch) {
 	for _, reply := range batch.Replies {
 		d.noteReply(now, s, reply)
 	}
-	if batch.Receiving {
+	// A node answers a ping at once, so a push that is still ahead of the pong was long on its way.
+	isLate := !batch.Pong && s.keepalive.isPongLate(now) && slices.ContainsFunc(batch.Replies, (*pb.Reply).GetMore)
+	if batch.Receiving || isLate {
 		d.linkSlowUntil = now.Add(slowLinkFor)
 	}
 	if batch.Pong {
@@ -480,7 +487,7 @@ func (d *dispatcher) noteReply(now time.Time, s *stream, reply *pb.Reply) {
 	}
 	wait := fromMillis(reply.GetError().GetRetryAfterMs())
 	c.excuse(wait)
-	retryAt := now.Add(wait + backoff(backoffMin, backoffMax, c.attempts))
+	retryAt := now.Add(wait + c.pause(wait))
 	if isFinal || !retryAt.Before(c.cutoff()) {
 		d.fail(c, err)
 		return

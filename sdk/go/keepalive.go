@@ -83,6 +83,10 @@ type keepalive struct {
 	messageSince time.Time
 }
 
+func (p *keepalive) isPongLate(now time.Time) bool {
+	return !p.pinged.IsZero() && now.Sub(p.pinged) >= p.roundTrip+silence
+}
+
 func (p *keepalive) isInSlowMessage(now time.Time) bool {
 	return !p.messageSince.IsZero() && now.Sub(p.messageSince) >= p.roundTrip+slowMessage
 }

@@ -97,8 +97,8 @@ func (t Transfer) Finish(ctx context.Context) error {
 	unpacked, err := t.unpack(ctx, t.Destination, t.Key, receiptDelivered)
 	if unpacked.Applied {
 		return nil
-	} else if errors.Is(err, ErrFinished) {
-		// If it is the source that has finished, this fails too.
+	} else if errors.Is(err, ErrFinished) || errors.Is(err, ErrNoSuchKeyspace) {
+		// If it is the source that is gone, this fails too.
 		obstacle = ErrDestinationFinished
 		_, err = t.unpack(ctx, t.Source, t.SourceKey, receiptReturned)
 	}

@@ -36,6 +36,8 @@ pub struct Feed {
     given: Vec<(u32, Bytes)>,
     /// The nodes whose refusals the caller has had. They are asked again if it goes on.
     refused: Vec<u32>,
+    /// Whether [`Self::gather`] has yet to return the batches in `given`. If it was cancelled, nobody has seen them.
+    is_gathering: bool,
 }
 
 /// A node, the token that it was asked with, and its answer.
@@ -58,8 +60,18 @@ impl Client {
     pub fn feed(&self, keyspace: impl Into<String>, group: impl Into<String>) -> Feed {
         let (keyspace, group, consumer) = (keyspace.into(), group.into(), random_number());
         let request = FeedRequest { keyspace, group, consumer, ..Default::default() };
-        let (zones, topology, receipts, polls, given, refused) = Default::default();
-        Feed { client: self.clone(), request, zones, topology, receipts, polls, given, refused }
+        let (zones, topology, receipts, polls, given, refused, is_gathering) = Default::default();
+        Feed {
+            client: self.clone(),
+            request,
+            zones,
+            topology,
+            receipts,
+            polls,
+            given,
+            refused,
+            is_gathering,
+        }
     }
 }
 
@@ -109,15 +121,19 @@ impl Feed {
     /// It waits out every passing failure, and is safe to cancel.
     pub async fn next(&mut self) -> Result<Vec<FeedRecord>, Error> {
         std::mem::take(&mut self.given).into_iter().for_each(|(node, _)| self.poll(node, false));
+        self.is_gathering = false;
         Ok(self.take().await?.records)
     }
 
     /// Like [`Self::next`], with the batches that other nodes give within this time of the first.
     pub async fn gather(&mut self, time: Duration) -> Result<Vec<FeedRecord>, Error> {
         let (mut records, deadline) = (self.next().await?, Instant::now() + time);
-        while let Ok(more) = timeout_at(deadline, self.take()).await {
-            records.extend(more?.records);
+        self.is_gathering = true;
+        // A node that refuses is asked again by the next call, which then fails.
+        while let Ok(Ok(more)) = timeout_at(deadline, self.take()).await {
+            records.extend(more.records);
         }
+        self.is_gathering = false;
         Ok(records)
     }
 
@@ -149,6 +165,9 @@ impl Feed {
 
     /// Says that the last batch has been dealt with. It does not wait: [`Self::close`] does.
     pub fn ack(&mut self) {
+        if self.is_gathering {
+            return;
+        }
         for (node, receipt) in std::mem::take(&mut self.given) {
             self.receipts.insert(node, receipt);
             self.poll(node, false);

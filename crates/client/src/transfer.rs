@@ -179,8 +179,8 @@ impl Transfer {
         let obstacle = match self.unpack(&self.destination, &self.key, DELIVERED).await {
             Ok(true) => return Ok(Ok(())),
             Ok(false) => TransferError::Blocked,
-            // If it is the source that has finished, this fails too.
-            Err(error) if error.reason() == Reason::Finished => {
+            // If it is the source that is gone, this fails too.
+            Err(error) if matches!(error.reason(), Reason::Finished | Reason::NoSuchKeyspace) => {
                 self.unpack(&self.source, source_key, RETURNED).await?;
                 TransferError::DestinationFinished
             }

@@ -79,10 +79,18 @@ namespace Edgeward
 
         private async Task DeliverAsync(Bytes key, CancellationToken cancellationToken)
         {
-            WriteResult unpacked = await UnlessFinished(UnpackAsync(Destination, key, Delivered, cancellationToken)).ConfigureAwait(false);
+            WriteResult unpacked = null;
+            try
+            {
+                unpacked = await UnpackAsync(Destination, key, Delivered, cancellationToken).ConfigureAwait(false);
+            }
+            catch (EdgewardException failure) when (failure.Reason == ErrorReason.Finished || failure.Reason == ErrorReason.NoSuchKeyspace)
+            {
+                // The item goes back.
+            }
             if (unpacked?.Applied == true) return;
 
-            // If it is the source that has finished, this fails too.
+            // If it is the source that is gone, this fails too.
             if (unpacked == null) await UnpackAsync(Source, SourceKey.Value, Returned, cancellationToken).ConfigureAwait(false);
 
             // The failed condition does not tell, since a key in use may be this item's. The receipt is read second, as it

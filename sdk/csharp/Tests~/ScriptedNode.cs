@@ -58,6 +58,7 @@ namespace Edgeward.Tests
         private bool _avoid;
         private bool _slow;
         private bool _cutOff;
+        private bool _deaf;
         private bool _receiving;
         private long _maxWaitMs;
         private long _minTimeMs;
@@ -126,6 +127,7 @@ namespace Edgeward.Tests
             if (!step["silent"].IsNull) _silent = step["silent"].Boolean;
             if (!step["avoid"].IsNull) _avoid = step["avoid"].Boolean;
             if (!step["cut_off"].IsNull) _cutOff = step["cut_off"].Boolean;
+            if (!step["deaf"].IsNull) _deaf = step["deaf"].Boolean;
             if (!step["slow"].IsNull) _slow = step["slow"].Boolean;
             if (!step["max_wait_ms"].IsNull) _maxWaitMs = step["max_wait_ms"].Integer;
             if (!step["receiving"].IsNull) _receiving = step["receiving"].Boolean;
@@ -172,7 +174,7 @@ namespace Edgeward.Tests
                     _onAttempt(attempt);
                     if (!_refusal["reason"].IsNull) Reply(attempt, null, _refusal);
                 }
-                if (!hasPing) continue;
+                if (!hasPing || _deaf) continue;
                 Pings++;
                 Say(new ProtoWriter().Boolean(4, true));
             }

@@ -107,8 +107,8 @@ export class Transfer {
     try {
       if ((await this.#unpack(this.destination, key, "delivered", options)).applied) return;
     } catch (error) {
-      if (!hasReason(error, "finished")) throw error;
-      // If it is the source that has finished, this fails too.
+      if (!hasReason(error, "finished") && !hasReason(error, "no_such_keyspace")) throw error;
+      // If it is the source that is gone, this fails too.
       await this.#unpack(this.source, sourceKey, "returned", options);
       obstacle = "destination_finished";
     }

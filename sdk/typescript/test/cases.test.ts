@@ -21,6 +21,7 @@ interface Steps {
   set: {
     nodes: number[];
     silent?: boolean;
+    deaf?: boolean;
     room?: number;
     refuse?: Partial<Failure>;
     down?: number[];
@@ -51,10 +52,11 @@ const STEPS: { [Name in keyof Steps]: (world: World, step: Steps[Name]) => unkno
   reply(world, { call, attempt, leader, error, more }) {
     world.reply(call, error ? { error } : { write: { leader }, more }, attempt);
   },
-  set(world, { nodes, silent, room, refuse, down = [], ...advice }) {
+  set(world, { nodes, silent, deaf, room, refuse, down = [], ...advice }) {
     for (const node of nodes.map((id) => world.node(id))) {
       const pong = node.silent;
       node.silent = silent ?? node.silent;
+      node.deaf = deaf ?? node.deaf;
       Object.assign(node.advice, advice);
       if (room !== undefined) node.advice.call_limit = (node.connection?.received ?? 0) + room;
       if (refuse) node.refusal = refuse.reason ? refuse : undefined;

@@ -39,6 +39,8 @@ export class ScriptedNode {
   pings = 0;
   /** It takes connections and calls, and says nothing. */
   silent = false;
+  /** It answers no ping. */
+  deaf = false;
   advice = { avoid: false, slow: false, max_wait_ms: 0, call_limit: 2 ** 32, catalog_version: 1 };
   refusal: object | undefined;
 
@@ -233,7 +235,7 @@ export class World implements Platform {
       connection!.received += calls.length;
       node.demand = Math.max(node.demand, Number(demand));
       for (const call of calls) this.#receive(id, node, call);
-      if (!ping) continue;
+      if (!ping || node.deaf) continue;
       node.pings++;
       // A real socket reports the bytes before the message.
       if (!node.silent) connection!.listeners.onBytes();

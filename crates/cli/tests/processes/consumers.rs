@@ -1,7 +1,11 @@
-//! How `edgeward feed` and `edgeward timers` end.
+//! How consumers and workers end, and what they have then acknowledged.
+
+use std::time::Duration;
+
+use tokio::time::timeout;
 
 use crate::clients::{check, run};
-use crate::support::TestCluster;
+use crate::support::{PATIENCE, TestCluster};
 
 /// The group `audit` has a change of 200 KB to get.
 fn with_a_backlog() -> TestCluster {
@@ -51,4 +55,16 @@ fn a_worker_that_has_lost_every_node_does_not_end_as_idle() {
 fn a_new_partition_cannot_acknowledge_a_timer() {
     let steps = [("issue local --lifetime 1h 'ack k' 'add gold 5'", 1, "no keys to test")];
     check(&TestCluster::running(1, &[]), &steps);
+}
+
+#[tokio::test]
+async fn what_a_cancelled_gathering_had_taken_is_not_acknowledged() {
+    let cluster = with_a_backlog();
+    let mut feed = cluster.client().await.feed("local", "audit");
+    let first = feed.next().await.unwrap();
+    for _ in 0..3 {
+        timeout(Duration::from_millis(300), feed.gather(PATIENCE)).await.unwrap_err();
+        feed.ack();
+    }
+    assert_eq!(timeout(PATIENCE, feed.next()).await.unwrap().unwrap(), first);
 }

@@ -23,6 +23,7 @@ async fn no_item_is_lost_or_doubled_at_the_edges() -> Result<()> {
     for_each_sdk(&[], async |it| {
         it.destination_is_deleted().await.context("a deleted destination")?;
         it.destination_finishes().await.context("a finished destination")?;
+        it.keyspace_is_dropped().await.context("a dropped keyspace")?;
         it.largest_item().await.context("the largest item")?;
         it.parcel_is_copied().await.context("a copy")?;
         it.ticket_is_stored().await.context("a stored ticket")
@@ -91,6 +92,24 @@ impl Cases {
         ada.delete("sword").await?;
         self.fails(&ada, FINISH, "destination has finished").await?;
         self.fails(&ada, whole(&game), "finished").await?;
+        ensure!(keys(&ada).await? == ["sword", "returned"] && sword(&ada).await? == "rare");
+        Ok(())
+    }
+
+    async fn keyspace_is_dropped(&self) -> Result<()> {
+        let [ada, _] = self.players("dropped").await?;
+        let parcel = TransferRecord {
+            keyspace: "event".into(),
+            partition: "chest".into(),
+            key: "sword".into(),
+            value: "rare".into(),
+            source_keyspace: "local".into(),
+            source_key: "sword".into(),
+            ..TransferRecord::default()
+        };
+        let pack = Transaction::new().delete("sword");
+        ada.transact(pack.put("~transfer/held/1", parcel.encode_to_vec())).await?;
+        self.fails(&ada, FINISH, "destination has finished").await?;
         ensure!(keys(&ada).await? == ["sword", "returned"] && sword(&ada).await? == "rare");
         Ok(())
     }

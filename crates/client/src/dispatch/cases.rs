@@ -110,6 +110,7 @@ struct Settings {
     avoid: Option<bool>,
     slow: Option<bool>,
     cut_off: Option<bool>,
+    deaf: Option<bool>,
     room: Option<u64>,
     destination_limit: Option<u32>,
     max_wait_ms: Option<u32>,
@@ -245,6 +246,7 @@ fn set(world: &mut World, settings: &Settings) {
         node.avoid = settings.avoid.unwrap_or(node.avoid);
         node.slow = settings.slow.unwrap_or(node.slow);
         node.cut_off = settings.cut_off.unwrap_or(node.cut_off);
+        node.deaf = settings.deaf.unwrap_or(node.deaf);
         node.call_limit = settings.room.map(|room| node.received + room).or(node.call_limit);
         node.destination_limit = settings.destination_limit.unwrap_or(node.destination_limit);
         node.max_wait_ms = settings.max_wait_ms.unwrap_or(node.max_wait_ms);

@@ -149,6 +149,7 @@ impl Dispatcher {
             Some(batch) => (if batch.pong { Heard::Pong } else { Heard::Batch }, batch.receiving),
             None => (Heard::Part, false),
         };
+        let has_push = batch.iter().flat_map(|it| &it.replies).any(|it| it.more);
         if let Some(mut batch) = batch {
             self.planted.distort(&mut batch);
             self.links.on_batch(now, node).on_batch(&batch);
@@ -162,7 +163,8 @@ impl Dispatcher {
         }
         let Some(stream) = self.links.stream(node) else { return };
         stream.on_heard(now, heard);
-        if receiving || stream.is_in_slow_message(now) {
+        // A node answers a ping at once, so a push that is still ahead of the pong was long on its way.
+        if receiving || stream.is_in_slow_message(now) || has_push && stream.is_pong_late(now) {
             self.link_slow_until = now + SLOW_LINK_FOR;
         }
         stream.send_held(now, &mut self.calls);
@@ -405,7 +407,9 @@ impl Dispatcher {
     }
 
     fn on_timer(&mut self, now: Instant, id: CallId) {
-        let is_renewed = now < self.link_slow_until && self.calls[id].renew(now);
+        let is_behind = matches!(self.calls[id].place(), Place::Sent { node, .. }
+            if self.links.stream(node).is_some_and(|it| it.is_delivering(now)));
+        let is_renewed = (is_behind || now < self.link_slow_until) && self.calls[id].renew(now);
         let call = &self.calls[id];
         match call.place() {
             Place::Sent { .. } if is_renewed => self.calls.set_timer(id, call.deadline()),
@@ -476,8 +480,8 @@ impl Dispatcher {
             self.doubt(now, node);
         }
         let call = &mut self.calls[id];
-        let backoff = self.rng.random_range(call.backoff() / 2..=call.backoff());
         let wait = Duration::from_millis(error.retry_after_ms.into());
+        let backoff = self.rng.random_range(call.backoff(wait) / 2..=call.backoff(wait));
         let retry_at = now + wait + backoff;
         call.excuse(wait);
         // Another node would only forward to the same overloaded leader.

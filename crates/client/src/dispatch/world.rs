@@ -41,6 +41,8 @@ pub(super) struct Node {
     pub(super) avoid: bool,
     pub(super) slow: bool,
     pub(super) cut_off: bool,
+    /// It answers no ping.
+    pub(super) deaf: bool,
     pub(super) call_limit: Option<u64>,
     pub(super) destination_limit: u32,
     pub(super) max_wait_ms: u32,
@@ -201,7 +203,7 @@ impl World {
                 node.received += batch.calls.len() as u64;
                 node.demand = node.demand.max(batch.demand);
                 batch.calls.into_iter().for_each(|call| self.take(id.node, call));
-                if batch.ping {
+                if batch.ping && !self.node(id.node).deaf {
                     self.say(id.node, ReplyBatch { pong: true, ..Default::default() });
                 }
             }

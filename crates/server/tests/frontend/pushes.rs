@@ -62,6 +62,24 @@ async fn a_watch_is_held_to_the_rate_and_spends_none_of_that_of_other_calls() {
 }
 
 #[tokio::test]
+async fn a_players_step_ends_after_a_few_seconds_worth_of_a_slow_link() {
+    let server = Server::start().await;
+    let rules = [
+        json!({ "access": "read", "keyspaces": ["local"], "partitions": ["p"], "key_prefixes": [""] }),
+    ];
+    let partition = server.client().await.partition("local", "p");
+    partition.changes("".into(), None).await.unwrap();
+    let ada = sign(&KEY, "ada", &json!({ "rules": rules }));
+    let mut player = open(connect(&server).await, &ada, step(0, 100)).await;
+    let mut other = open(connect(&server).await, &server.token, step(0, 100)).await;
+    for version in 1..=2 {
+        partition.put("map", vec![0; 10_000]).await.unwrap();
+        assert_eq!(pushed(&read(&mut player, 1).await.unwrap()[0]), Ok((version, version < 2)));
+        assert_eq!(pushed(&read(&mut other, 1).await.unwrap()[0]), Ok((version, true)));
+    }
+}
+
+#[tokio::test]
 async fn mirrors_follow_a_changing_set_and_a_refusal_ends_only_one() {
     let server = Server::start().await;
     let rules = [

@@ -37,6 +37,9 @@ namespace Edgeward.Dispatch
         private const double FirstBackoffMs = 4;
         private const double MaxBackoffMs = 250;
 
+        /// <summary>The pause of a patient call that has been told to wait long halves from this.</summary>
+        private const double TurnMs = 64;
+
         /// <summary>A node needs longer to say that a call of this size is arriving than a stream does to stall.</summary>
         private const int LargeBytes = 4 << 10;
 
@@ -115,8 +118,12 @@ namespace Edgeward.Dispatch
 
         public int RetryReserve => _attempts <= 1 ? RetryBudget.FirstRetryReserve : RetryBudget.LaterRetryReserve;
 
-        /// <summary>The longest pause before its next retry.</summary>
-        public double BackoffMs => Math.Min(FirstBackoffMs * Math.Pow(2, _attempts), MaxBackoffMs);
+        /// <summary>
+        /// The longest pause before its next retry, on top of the wait that a node has asked for. A player's calls all wait for one
+        /// rate, and the first to come back takes it. So among patient calls, that must be the one which has been refused most often.
+        /// </summary>
+        public double BackoffMs(double waitMs) =>
+            IsPatient && waitMs >= MaxBackoffMs ? TurnMs / Math.Pow(2, _attempts) : Math.Min(FirstBackoffMs * Math.Pow(2, _attempts), MaxBackoffMs);
 
         /// <summary>On a slow link a stream also stalls as a large call or reply sets out, so copies are limited.</summary>
         public bool MayHedgeStall => _attempts <= 1 && Size < LargeBytes;

@@ -164,7 +164,7 @@ namespace Edgeward.Dispatch
             }
             while (replies.MoveNext())
             {
-                if (replies.Field == ReplyBatchMessage.RepliesField) OnReply(now, stream, new Reply(replies.Message()));
+                if (replies.Field == ReplyBatchMessage.RepliesField) OnReply(now, stream, new Reply(replies.Message()), batch.Pong);
                 else if (replies.Field == ReplyBatchMessage.DownField) _links.StreamTo(replies.Int32)?.Keepalive.OnSaidDown();
             }
             if (batch.Receiving) _linkSlowUntil = now + SlowLinkMs;
@@ -335,7 +335,8 @@ namespace Edgeward.Dispatch
 
         private void OnTimer(double now, Call call)
         {
-            if (now < _linkSlowUntil && call.Renew(now) && call.Place != Place.Resting)
+            bool isBehind = call.Place == Place.Sent && call.Stream.IsDelivering(now);
+            if ((isBehind || now < _linkSlowUntil) && call.Renew(now) && call.Place != Place.Resting)
             {
                 Timers.Set(call, call.Place == Place.Sent ? call.Deadline : call.Cutoff);
             }
@@ -369,13 +370,15 @@ namespace Edgeward.Dispatch
             if (stream.Standing != before) ChooseAgain(now);
         }
 
-        private void OnReply(double now, NodeStream stream, Reply reply)
+        private void OnReply(double now, NodeStream stream, Reply reply, bool hasPong)
         {
             if (!_calls.TryGetValue(reply.Tag >> Call.AttemptBits, out Call call)) return;
             if (reply.Leader.HasValue) NoteLeader(call.Route, reply.Leader.Value, reply.Body.Successor);
             if (reply.Error == null) stream.OnServed(now);
             if (reply.Body.More)
             {
+                // A node answers a ping at once, so a push that is still ahead of the pong was long on its way.
+                if (!hasPong && stream.Keepalive.IsPongLate(now)) _linkSlowUntil = now + SlowLinkMs;
                 call.OnPush?.Invoke(reply.Body);
                 return;
             }
@@ -410,7 +413,7 @@ namespace Edgeward.Dispatch
             }
             if (error.Reason == ErrorReason.Unavailable || error.Reason == ErrorReason.TimedOut) Doubt(now, stream);
             call.Excuse(error.RetryAfterMs);
-            double retryAt = now + error.RetryAfterMs + _random.Jitter(call.BackoffMs);
+            double retryAt = now + error.RetryAfterMs + _random.Jitter(call.BackoffMs(error.RetryAfterMs));
             if (isFinal || retryAt >= call.Cutoff) GiveUp(call);
             else Timers.Set(call, retryAt);
         }

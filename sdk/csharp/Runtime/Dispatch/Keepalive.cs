@@ -90,6 +90,8 @@ namespace Edgeward.Dispatch
 
         public bool IsStarved(double now) => now < _starvedUntil;
 
+        public bool IsPongLate(double now) => now - _pingedAt >= RoundTripMs + SilenceMs;
+
         public bool IsInSlowMessage(double now) => now - _messageSince >= RoundTripMs + SlowMessageMs;
 
         public void OnSent(double now, int bytes, Stake stake)

@@ -33,6 +33,9 @@ namespace Edgeward.Dispatch
         /// <summary>For how long it then looks for another.</summary>
         private const double DoubtMs = 3000;
 
+        /// <summary>For how long after a reply more may be on their way.</summary>
+        private const double DeliveringMs = 2000;
+
         private readonly IConnection _connection;
         private readonly TimerHeap _timers;
         private readonly ProtoWriter _batch = new ProtoWriter();
@@ -116,6 +119,9 @@ namespace Edgeward.Dispatch
         public List<Call> ListMovable(double now) => ListHeld().FindAll(call => _advice.Avoid || IsInTimeFor(now, call));
 
         public void OnServed(double now) => _servedAt = now;
+
+        /// <summary>Whether replies are arriving. A node answers every call in time, so one that is late is behind those.</summary>
+        public bool IsDelivering(double now) => now - _servedAt < DeliveringMs;
 
         /// <summary>Whether it has served nothing lately, though it is neither busy nor late.</summary>
         public bool IsDoubtful(double now) => !IsInExcess && _advice.MinTimeMs == 0 && IsClear && !IsCutOff && now - _servedAt >= UnservedMs;

@@ -17,6 +17,8 @@ const MAX_CUTOFF_MS = 500;
 const LARGE_BYTES = 4 << 10;
 const FIRST_BACKOFF_MS = 4;
 const MAX_BACKOFF_MS = 250;
+/** The pause of a patient call that has been told to wait long halves from this. */
+const TURN_MS = 64;
 /** A tag is a call's serial number times this, plus the attempt's number. */
 const TAGS_PER_CALL = 256;
 
@@ -131,8 +133,14 @@ export class Call {
     return this.#attempts <= 1 ? "firstRetry" : "laterRetry";
   }
 
-  /** The longest pause before its next retry. */
-  get backoffMs(): number {
+  /**
+   * The longest pause before its next retry, on top of the wait that a node has asked for.
+   *
+   * A player's calls all wait for one rate, and the first to come back takes it. So among patient
+   * calls, that must be the one which has been refused most often.
+   */
+  backoffMs(waitMs: number): number {
+    if (this.#operation.isPatient && waitMs >= MAX_BACKOFF_MS) return TURN_MS / 2 ** this.#attempts;
     return Math.min(FIRST_BACKOFF_MS * 2 ** this.#attempts, MAX_BACKOFF_MS);
   }
 

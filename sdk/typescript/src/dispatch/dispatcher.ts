@@ -290,7 +290,8 @@ export class Dispatcher {
   }
 
   #onTimer(now: number, call: Call): void {
-    if (now < this.#linkSlowUntil && call.renew(now) && call.place !== "resting") {
+    const isBehind = call.place === "sent" && this.#links.stream(call.node)?.isDelivering(now);
+    if ((isBehind || now < this.#linkSlowUntil) && call.renew(now) && call.place !== "resting") {
       return this.#timers.set(call, call.place === "sent" ? call.deadline : call.cutoff);
     }
     if (call.place === "held" || call.place === "parked") return this.#giveUp(call);
@@ -319,7 +320,9 @@ export class Dispatcher {
       for (const reply of batch.replies) this.#onReply(now, stream, reply);
     }
     stream.onHeard(now, batch ? (batch.pong ? "pong" : "batch") : "part");
-    if (batch?.receiving || stream.keepalive.isInSlowMessage(now)) {
+    // A node answers a ping at once, so a push that is still ahead of the pong was long on its way.
+    const isLate = stream.keepalive.isPongLate(now) && batch?.replies.some((it) => it.more);
+    if (batch?.receiving || isLate || stream.keepalive.isInSlowMessage(now)) {
       this.#linkSlowUntil = now + SLOW_LINK_MS;
     }
     if (stream.standing !== standing) this.#chooseAgain(now);
@@ -360,8 +363,9 @@ export class Dispatcher {
       call.leaving = undefined;
     }
     if (error.reason === "unavailable" || error.reason === "timed_out") this.#doubt(now, stream);
-    call.excuse(error.retryAfterMs ?? 0);
-    const retryAt = now + (error.retryAfterMs ?? 0) + jitter(this.#platform, call.backoffMs);
+    const waitMs = error.retryAfterMs ?? 0;
+    call.excuse(waitMs);
+    const retryAt = now + waitMs + jitter(this.#platform, call.backoffMs(waitMs));
     if (isFinal || retryAt >= call.cutoff) this.#giveUp(call);
     else this.#timers.set(call, retryAt);
   }

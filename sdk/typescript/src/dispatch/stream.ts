@@ -19,6 +19,8 @@ const SHED_GAP_MS = 20;
 const UNSERVED_MS = 1000;
 /** For how long it then looks for another. */
 const DOUBT_MS = 3000;
+/** For how long after a reply more may be on their way. */
+const DELIVERING_MS = 2000;
 
 const NO_ADVICE: Advice = {
   callLimit: 0,
@@ -114,6 +116,11 @@ export class Stream {
 
   onServed(now: number): void {
     this.#servedAt = now;
+  }
+
+  /** Whether replies are arriving. A node answers every call in time, so a late one is behind those. */
+  isDelivering(now: number): boolean {
+    return now - this.#servedAt < DELIVERING_MS;
   }
 
   /** Whether it has served nothing lately, though it is neither busy nor late. */

@@ -33,6 +33,9 @@ const LONGEST: Duration = Duration::from_secs(5);
 const MOST_BYTES: usize = 256 << 10;
 /// How often a stream that has no room looks for steps to end.
 const WEEDING_PERIOD: Duration = Duration::from_secs(1);
+/// A player's ends after this much, or after one reply that is larger. Its link may be slow, and it
+/// can tell that from one large reply, but not from many small ones.
+const MOST_PLAYER_BYTES: usize = 16 << 10;
 /// The numbers of `ReplyBatch.replies` and `Reply.watch`.
 const REPLIES_FIELD: u32 = 1;
 const WATCH_FIELD: u32 = 7;
@@ -185,8 +188,9 @@ impl Pushed {
         let room = room_for_reply(&self.caller, stretch.bytes)?;
         self.is_stuck = false;
         (self.after, self.bytes) = (stretch.through, self.bytes.saturating_sub(stretch.bytes));
-        let goes_on =
-            is_within_rate && self.bytes > 0 && !self.wants_mark && !stretch.changes.is_empty();
+        let most = if allowance.is_some() { MOST_PLAYER_BYTES } else { MOST_BYTES };
+        let has_room = MOST_BYTES - self.bytes < most;
+        let goes_on = is_within_rate && has_room && !self.wants_mark && !stretch.changes.is_empty();
         self.replies = if goes_on { self.replies - 1 } else { 0 };
         let [leader, successor] = [leaders.0, leaders.1].map(|it| it.map(|node| node.0.into()));
         let reply = Reply { tag: self.tag, successor, more: self.replies > 0, ..Reply::default() };
