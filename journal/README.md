@@ -118,6 +118,7 @@ Older entries use older words. [The usual names](usual-names.md) lists what each
 - [Cold reads](cold-reads.md): a partition waits for the disk, and its node does not.
 - [A shard with no reader](no-reader.md): a committed slot waits for its pages, and so does a snapshot.
 - [One memory budget](memory-budget.md): shares of the cgroup's limit, and a follower that drops what it has no room for.
+- [Counting what cannot be evicted](counted-tables.md): the cache gives way to partitions' records, feeds and queues.
 - [Why `aging` missed](aging.md): the host, values of 1 MiB, and a sweep that ran at full speed.
 - [A replay that fits in memory](replay-memory.md): the log itself was most of what a restart needed.
 - [Memory at rest](idle-memory.md): what an idle replica costs.

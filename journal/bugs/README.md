@@ -296,6 +296,9 @@ Backups, restores, imports and lost zones.
 - [A founder that died at once stopped the other two](a-founder-that-dies-at-once.md).
 Calls that did not end, and watches that stopped.
 
+- [Large values killed a node that had the least budget](large-values-killed-a-small-node.md).
+- [A feed's groups killed nodes](feed-groups-killed-nodes.md).
+- [Queues with no workers killed nodes](idle-queues-killed-nodes.md).
 - [One frozen node hung the C# client](csharp-blocked-send.md): a send that spins on a socket that does not block.
 - [A deleted partition took six minutes to retire](slow-to-retire.md): after a restart of the whole cluster it kept its changes for too long.
 - [Thousands of open trades beside a feed stalled the zone](open-trades-beside-a-feed.md).

@@ -2,6 +2,13 @@
 //!
 //! The shares add up to 52 of 64 parts. The rest is for the table of partitions, the state engine,
 //! each connection's buffers, the copies that are made on the way to the disk, and what the allocator has yet to give back.
+//! Much of that does not shrink with the budget, so in a small one the cache makes up for it.
+//!
+//! **The rule: whatever grows with the partitions is in the cache or among the [tables](MemoryBudget::tables).** As those grow the
+//! cache gives way, and once they are full the node is given no new partition.
+
+/// What no share counts and a heavy load takes, however small the budget: peers' queues, the engine's saves and files, and threads' stacks.
+const FIXED_BYTES: usize = 176 << 20;
 
 /// How much memory a node may use. Every limit on bytes in memory is derived from it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -13,6 +20,9 @@ impl MemoryBudget {
     /// The budget of a node that has been given no limit. A larger one enlarges only the cache,
     /// because longer queues would add delay and no throughput.
     pub const USUAL: Self = Self::new(4 << 30);
+
+    /// About what a replica's fixed record takes, with its part in the records of leaders.
+    pub const REPLICA_BYTES: usize = 1024;
 
     /// A budget of `total` bytes.
     pub const fn new(total: usize) -> Self {
@@ -26,7 +36,20 @@ impl MemoryBudget {
 
     /// For the state of partitions.
     pub fn cache(self) -> usize {
-        self.parts(16) + self.total.saturating_sub(Self::USUAL.total) / 2
+        self.parts(16) - self.shortfall() + self.total.saturating_sub(Self::USUAL.total) / 2
+    }
+
+    /// For what cannot be evicted: the replicas' records, and what feeds and queues keep for each partition.
+    pub fn tables(self) -> usize {
+        self.total / 2
+    }
+
+    /// What is left for the cache beside so many bytes of tables, unless that is all of it.
+    pub fn cache_beside(self, table_bytes: usize) -> Option<usize> {
+        let left = (self.total / 8 * 5)
+            .saturating_sub(self.shortfall() + table_bytes)
+            .max(self.total / 16);
+        (left < self.cache()).then_some(left)
     }
 
     /// For everything that waits for the disk: log records that are not synced, saves that are not
@@ -86,9 +109,9 @@ impl MemoryBudget {
         (self.total / (400 << 10)).try_into().unwrap_or(u32::MAX)
     }
 
-    /// How many replicas a node may be given. Each has a fixed record of about 1.3 KB.
+    /// How many replicas a node may be given.
     pub fn replicas(self) -> u32 {
-        (self.total >> 11).try_into().unwrap_or(u32::MAX)
+        (self.tables() / Self::REPLICA_BYTES).try_into().unwrap_or(u32::MAX)
     }
 
     /// How many connections each port may have that have not authenticated.
@@ -112,7 +135,25 @@ impl MemoryBudget {
         self.parts(1)
     }
 
+    /// By how much the parts that no share has fall short of the fixed uses.
+    fn shortfall(self) -> usize {
+        FIXED_BYTES.saturating_sub(self.parts(12)).min(self.parts(10))
+    }
+
     fn parts(self, count: usize) -> usize {
         self.total.min(Self::USUAL.total) / 64 * count
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_cache_gives_way_to_the_fixed_uses_and_to_the_tables() {
+        let of = |mebibytes: usize| MemoryBudget::new(mebibytes << 20);
+        assert_eq!([512, 1024, 4096].map(|it| of(it).cache() >> 20), [48, 256, 1024]);
+        let beside = |mebibytes: usize| of(4096).cache_beside(mebibytes << 20).map(|it| it >> 20);
+        assert_eq!([1536, 2048, 4096].map(beside), [None, Some(512), Some(256)]);
     }
 }

@@ -139,6 +139,8 @@ pub struct MemoryUse {
     pub cached_bytes: u64,
     /// What waits for the disk.
     pub write_backlog_bytes: u64,
+    /// What grows with the partitions and cannot be evicted: their records, and the tables of feeds and queues.
+    pub table_bytes: u64,
     /// The slots of partitions whose state is not cached.
     pub unapplied_bytes: u64,
 }

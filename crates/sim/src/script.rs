@@ -367,6 +367,15 @@ impl Cluster {
         self.publish(catalog)
     }
 
+    /// Gives a keyspace a feed with so many groups, and no consumers.
+    pub fn add_feed(&mut self, keyspace: &str, groups: usize) -> Result<(), Violation> {
+        let (mut catalog, revision) = (self.catalog.clone(), self.catalog.version + 1);
+        let mut feed = edgeward_schema::feed::Feed { revision, ..Default::default() };
+        (0..groups).for_each(|it| feed.add_group(&format!("g{it}"), revision));
+        catalog.feeds.insert(keyspace.into(), feed);
+        self.publish(catalog)
+    }
+
     /// Upgrades every node, and raises the level.
     pub fn finalize(&mut self, level: edgeward_store::Level) -> Result<(), Violation> {
         self.upgrade_nodes()?;

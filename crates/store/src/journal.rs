@@ -13,6 +13,9 @@ use crate::limits::MAX_OLD_VALUES_BYTES;
 use crate::paged::{Ledger, Pager, Sealer};
 use crate::{Damage, RequestId, Version};
 
+/// Most authors are shorter.
+const AUTHOR_BYTES: usize = 48;
+
 /// Invariant: it has a group, and no group is past `last`.
 pub(crate) struct Journal {
     revision: u64,
@@ -25,7 +28,7 @@ pub(crate) struct Journal {
     /// Each leaves in the write that ends its hold, so no write looks at the others' holds.
     holders: Vec<(RequestId, Vec<u8>, Version)>,
     /// Of the change that the present command is making. All are empty between commands.
-    author: SmallVec<[u8; 48]>,
+    author: SmallVec<[u8; AUTHOR_BYTES]>,
     old_values: Vec<u8>,
     provisional: Vec<u8>,
     found_no_keys: bool,
@@ -249,7 +252,12 @@ impl Journal {
 
     /// The ledger counts the records themselves.
     pub(crate) fn memory(&self) -> usize {
-        size_of::<Self>() + self.records.memory()
+        let groups = if self.groups.spilled() { self.groups.capacity() } else { 0 };
+        let holder = size_of::<(RequestId, Vec<u8>, Version)>() + AUTHOR_BYTES;
+        size_of::<Self>()
+            + self.records.memory()
+            + groups * size_of::<(GroupId, Position, u64)>()
+            + self.holders.capacity() * holder
     }
 
     pub(crate) fn seal(&mut self, sealer: &mut Sealer) {

@@ -68,9 +68,10 @@ pub(super) fn has_time_for_more(site: SiteId, view: View) -> bool {
     view.topology().site(site).nodes.iter().any(has_time)
 }
 
-/// Whether the node has as many replicas as fit in memory, if it has as much as this one.
+/// Whether the node has as many replicas as fit in memory, if it has as much as this one, or says that its tables are full.
 pub fn lacks_memory(node: NodeId, view: View) -> bool {
-    view.load(node).replicas >= view.settings().placement.max_replicas
+    let load = view.load(node);
+    load.replicas >= view.settings().placement.max_replicas || load.cache_percent > 100
 }
 
 /// Whether a peer answers too late to be given leaders. A saturated node reads every answer late, so

@@ -103,7 +103,7 @@ pub struct Load {
     pub replicas: u32,
     /// How long an input waits for the node's thread to finish other work, on average.
     pub busy_us: u16,
-    /// How much of its cache is in use.
+    /// How much of its cache is in use. It is over 100 if the tables that cannot be evicted have outgrown their room.
     pub cache_percent: u8,
     /// The votes in this frame waited about this long, which is how a leader can tell a slow disk
     /// from a slow link.

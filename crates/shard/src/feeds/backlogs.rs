@@ -12,9 +12,13 @@ use edgeward_schema::edition::{number, public_name};
 use edgeward_schema::feed::Reach;
 use edgeward_store::feed::{Backlog, Point};
 
+use super::memory::{map_bytes, set_bytes};
+
 /// An acknowledgement is logged within this time, or at once after so many bytes. A new leader repeats the rest.
 const RECORD_AFTER: Duration = ms(10_000);
 const RECORD_AFTER_BYTES: u32 = 64 << 10;
+/// About what the name of an edition takes.
+const NAME_BYTES: usize = 32;
 
 /// Invariant: `due` has each entry's `due_at`, and `bytes` has the sums of theirs.
 #[derive(Default)]
@@ -77,6 +81,10 @@ impl Backlogs {
         let sum = self.bytes.get_mut(public_name(&entry.edition)).expect("each entry is counted");
         *sum -= u64::from(entry.backlog.bytes);
         true
+    }
+
+    pub(super) fn memory(&self) -> usize {
+        map_bytes(&self.entries) + self.entries.len() * NAME_BYTES + set_bytes(&self.due)
     }
 
     pub(super) fn last(&self, id: PartitionId) -> Option<Point> {

@@ -20,6 +20,7 @@ use super::backlogs::Backlogs;
 use super::cover::LINGER;
 use super::draft::Draft;
 use super::latecomers::Latecomers;
+use super::memory::map_bytes;
 use super::predecessors::Predecessors;
 use crate::partitions::Partitions;
 use crate::traffic::Traffic;
@@ -88,6 +89,15 @@ impl Group {
 
     pub(super) fn id(&self) -> GroupId {
         self.id
+    }
+
+    /// What its tables take that grow with the partitions.
+    pub(super) fn memory(&self) -> usize {
+        map_bytes(&self.acknowledged)
+            + map_bytes(&self.ready)
+            + map_bytes(&self.lent)
+            + self.predecessors.memory()
+            + self.latecomers.memory()
     }
 
     /// The partition has records up to `last`.

@@ -8,6 +8,8 @@ use std::collections::BTreeMap;
 use edgeward_paxos::PartitionId;
 use edgeward_store::feed::{Owed, Point, Position, Stretch};
 
+use super::memory::map_bytes;
+
 /// Invariant: it has only partitions that this node leads, and that have a backlog.
 #[derive(Default)]
 pub(super) struct Latecomers {
@@ -52,6 +54,10 @@ impl Latecomers {
             *self.unacknowledged.get(&id).filter(|it| Position::at(it.1) <= *position)?;
         self.unacknowledged.remove(&id);
         Some(read_ms)
+    }
+
+    pub(super) fn memory(&self) -> usize {
+        map_bytes(&self.owing) + map_bytes(&self.unacknowledged)
     }
 
     pub(super) fn forget(&mut self, id: PartitionId) {

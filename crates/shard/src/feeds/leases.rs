@@ -15,6 +15,9 @@ use edgeward_store::timers::Sight;
 /// Beyond this those that have ended are forgotten, and a sweep waits for more to end.
 const MOST_LEASES: usize = 16 * MAX_TIMERS_LENT;
 
+/// What one takes, with its key.
+pub(super) const LEASE_BYTES: usize = super::memory::entry_bytes::<(Bytes, Instant, u32)>() + 96;
+
 #[derive(Default)]
 pub(super) struct Leases {
     /// By key: when its lease ends, and how many it has had.
@@ -30,6 +33,10 @@ impl Leases {
     pub(super) fn next_look(&self, room: usize) -> (Option<&[u8]>, usize) {
         let after = self.swept.as_deref().filter(|_| self.sweeps);
         (after, MAX_TIMERS_LENT.min(self.by_key.len() + room))
+    }
+
+    pub(super) fn len(&self) -> usize {
+        self.by_key.len()
     }
 
     pub(super) fn sweeps(&self) -> bool {

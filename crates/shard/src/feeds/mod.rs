@@ -11,9 +11,11 @@ mod draft;
 mod group;
 mod latecomers;
 mod leases;
+mod memory;
 mod predecessors;
 mod queue;
 mod timers;
+mod unread;
 
 use std::collections::BTreeMap;
 
@@ -54,6 +56,12 @@ pub(crate) struct Feeds {
 impl Feeds {
     pub(crate) fn timers(&mut self) -> &mut Timers {
         &mut self.timers
+    }
+
+    /// What all of its tables take that grow with the partitions.
+    pub(crate) fn memory(&self) -> usize {
+        let groups = self.groups.values().flat_map(BTreeMap::values);
+        self.backlogs.memory() + self.timers.memory() + groups.map(Group::memory).sum::<usize>()
     }
 
     /// A partition has said what it keeps.

@@ -117,6 +117,10 @@ impl Predecessors {
         }
     }
 
+    pub(super) fn memory(&self) -> usize {
+        super::memory::map_bytes(&self.entries)
+    }
+
     /// One that awaits an answer stays, or that could be taken for a later question's.
     pub(super) fn forget(&mut self, id: PartitionId) {
         if self.entries.get(&id).is_some_and(|it| it.asked.is_none()) {

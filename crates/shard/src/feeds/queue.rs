@@ -14,13 +14,17 @@ use edgeward_schema::{Answer, Response};
 use edgeward_store::timers::{Search, Sight};
 
 use super::claims::Claims;
-use super::leases::Leases;
+use super::leases::{LEASE_BYTES, Leases};
+use super::memory::{map_bytes, set_bytes};
+use super::unread::{Holders, MOST_LISTED, Unread};
 use crate::partitions::Partitions;
 use crate::traffic::Traffic;
 
 /// At one tick it looks at so many partitions, or until so many have had to wait.
 const LOOKS_AT_ONCE: usize = 512;
 const WAITS_AT_ONCE: usize = 32;
+/// And it passes over so many that have no news.
+const SKIPS_AT_ONCE: usize = 4096;
 /// An answer takes no further partition once its payloads are this large.
 const ANSWER_BYTES: usize = 256 << 10;
 /// For a partition that could not be read, or has more due than it may lend.
@@ -28,17 +32,16 @@ const PAUSE: Duration = ms(100);
 /// A new queue must look at every holder, so one outlasts its workers' restart.
 const KEPT_UNUSED: Duration = ms(3_600_000);
 
-/// The partitions that may have timers.
-pub(super) type Holders = BTreeSet<PartitionId>;
-
 /// Invariant: `by_time` has each entry's `next_ms`, `by_pause` its `pause_ends`, and `ready` each that `is_ready`.
+/// `leases` counts those of all entries.
 #[derive(Default)]
 pub(super) struct Queue {
     name: String,
     entries: BTreeMap<PartitionId, Entry>,
     ready: VecDeque<PartitionId>,
-    /// Holders of which it knows nothing. They take turns with those that are ready.
-    unread: Holders,
+    leases: usize,
+    /// They take turns with those that are ready.
+    unread: Unread,
     is_unreads_turn: bool,
     by_time: BTreeSet<(u64, PartitionId)>,
     by_pause: BTreeSet<(Instant, PartitionId)>,
@@ -81,8 +84,8 @@ struct Waiter {
 }
 
 impl Queue {
-    pub(super) fn new(name: &str, holders: &Holders) -> Self {
-        Self { name: name.into(), unread: holders.clone(), ..Self::default() }
+    pub(super) fn new(name: &str) -> Self {
+        Self { name: name.into(), unread: Unread::all(), ..Self::default() }
     }
 
     /// `None` while a worker waits.
@@ -90,25 +93,41 @@ impl Queue {
         (self.polls.is_empty() && self.answers.is_empty()).then_some(self.polled_at)
     }
 
+    pub(super) fn memory(&self) -> usize {
+        map_bytes(&self.entries)
+            + self.ready.capacity() * size_of::<PartitionId>()
+            + self.leases * LEASE_BYTES
+            + self.unread.memory()
+            + set_bytes(&self.by_time)
+            + set_bytes(&self.by_pause)
+    }
+
+    /// The partition has set a timer of some queue, or may have some if that is not sure.
+    pub(super) fn on_news(&mut self, (id, stamp): (PartitionId, u64), is_sure: bool) {
+        if is_sure && (self.ready.len() < MOST_LISTED || self.entries.contains_key(&id)) {
+            self.offer(id);
+        } else {
+            self.unread.add(id, stamp);
+        }
+    }
+
     /// The partition is to be looked at.
-    pub(super) fn offer(&mut self, id: PartitionId, is_sure: bool) {
+    fn offer(&mut self, id: PartitionId) {
         // With no workers nothing takes the places of forgotten partitions out of `ready`.
         if self.ready.len() > 2 * self.entries.len() + LOOKS_AT_ONCE {
             let mut kept = BTreeSet::new();
             self.ready.retain(|it| self.entries.contains_key(it) && kept.insert(*it));
         }
-        if !is_sure {
-            self.unread.insert(id);
-        } else if !std::mem::replace(&mut self.entries.entry(id).or_default().is_ready, true) {
+        if !std::mem::replace(&mut self.entries.entry(id).or_default().is_ready, true) {
             self.ready.push_back(id);
         }
     }
 
     pub(super) fn forget(&mut self, id: PartitionId) {
-        self.unread.remove(&id);
+        self.unread.forget(id);
         if self.entries.contains_key(&id) {
             self.schedule(id, None, None);
-            self.entries.remove(&id);
+            self.leases -= self.entries.remove(&id).map_or(0, |it| it.leases.len());
         }
     }
 
@@ -160,12 +179,12 @@ impl Queue {
         let (now, now_ms) = (view.now(), reached_ms(view));
         self.loans.retain(|_, it| it.until > now);
         self.drop_polls(|it| traffic.requests().get(it.key).is_none());
-        let mut waits = 0;
+        let (mut waits, mut skips) = (0, SKIPS_AT_ONCE);
         for _ in 0..LOOKS_AT_ONCE {
             if self.polls.is_empty() || waits == WAITS_AT_ONCE {
                 break;
             }
-            let Some(id) = self.pop(now, now_ms) else { break };
+            let Some(id) = self.pop((now, now_ms), holders, &mut skips) else { break };
             waits += usize::from(self.look_at(id, holders, partitions, traffic, view).is_err());
         }
         while let Some(at) =
@@ -215,23 +234,30 @@ impl Queue {
     }
 
     /// The next partition to look at.
-    fn pop(&mut self, now: Instant, now_ms: u64) -> Option<PartitionId> {
+    fn pop(
+        &mut self,
+        (now, now_ms): (Instant, u64),
+        holders: &Holders,
+        skips: &mut usize,
+    ) -> Option<PartitionId> {
         let due = self.by_time.first().filter(|it| it.0 <= now_ms).map(|it| it.1);
         let rested = self.by_pause.first().filter(|it| it.0 <= now).map(|it| it.1);
         for id in due.into_iter().chain(rested) {
             self.schedule(id, None, None);
-            self.offer(id, true);
+            self.offer(id);
         }
         self.is_unreads_turn ^= true;
-        if self.is_unreads_turn && !self.unread.is_empty() {
-            return self.unread.pop_first();
+        if self.is_unreads_turn
+            && let Some(id) = self.unread.pop(holders, skips)
+        {
+            return Some(id);
         }
         while let Some(id) = self.ready.pop_front() {
             if self.entries.get_mut(&id).is_some_and(|it| std::mem::take(&mut it.is_ready)) {
                 return Some(id);
             }
         }
-        self.unread.pop_first()
+        self.unread.pop(holders, skips)
     }
 
     /// Lends what a partition has to the first worker, and says when to look at it again.
@@ -261,7 +287,7 @@ impl Queue {
                 return Err(why);
             }
             Some(Ok(_)) | None => {
-                holders.remove(&id);
+                holders.remove(id);
                 self.forget(id);
             }
         }
@@ -278,8 +304,9 @@ impl Queue {
         now: Instant,
     ) {
         let (poll, entry) = (&mut self.polls[0], self.entries.entry(id).or_default());
-        let was_sweep = entry.leases.sweeps();
+        let (was_sweep, before) = (entry.leases.sweeps(), entry.leases.len());
         let lent = entry.leases.lend(&sight, poll.room.0, (now, now + poll.lease));
+        self.leases = self.leases + entry.leases.len() - before;
         let has_lent = !lent.is_empty();
         if has_lent {
             poll.loan.until = now + poll.lease;
@@ -297,7 +324,7 @@ impl Queue {
             (None, None) => self.forget(id),
             (next_ms, pause_ends) => self.schedule(id, next_ms, pause_ends),
         }
-        is_cut.then(|| self.offer(id, true));
+        is_cut.then(|| self.offer(id));
     }
 
     fn schedule(&mut self, id: PartitionId, next_ms: Option<u64>, pause_ends: Option<Instant>) {
@@ -328,7 +355,7 @@ impl Queue {
         for (id, key) in loan.keys {
             if let Some(entry) = self.entries.get_mut(&id) {
                 entry.leases.change(&key, loan.until, None);
-                self.offer(id, true);
+                self.offer(id);
             }
         }
     }

@@ -11,7 +11,8 @@ use edgeward_paxos::PartitionId;
 use edgeward_schema::Descriptor;
 use edgeward_schema::feed::{MAX_QUEUES, Poll, Taken};
 
-use super::queue::{Holders, Queue, answer};
+use super::queue::{Queue, answer};
+use super::unread::Holders;
 use crate::partitions::Partitions;
 use crate::traffic::Traffic;
 
@@ -37,15 +38,15 @@ impl Timers {
         let partition = partitions.table().get(id).filter(|_| has_any != Some(false));
         let Some(partition) = partition else {
             for Edition { holders, queues } in self.editions.values_mut() {
-                holders.remove(&id);
+                holders.remove(id);
                 queues.values_mut().for_each(|it| it.forget(id));
             }
             return;
         };
         let name = Descriptor::of(partition.replica().acceptor().intents().floor()).keyspace;
         let edition = self.edition(name);
-        edition.holders.insert(id);
-        edition.queues.values_mut().for_each(|it| it.offer(id, has_any.is_some()));
+        let stamp = edition.holders.on_news(id);
+        edition.queues.values_mut().for_each(|it| it.on_news((id, stamp), has_any.is_some()));
     }
 
     /// A worker's request has reached the node that it is for.
@@ -56,8 +57,8 @@ impl Timers {
         traffic: &mut Traffic,
         view: View,
     ) {
-        let (Edition { holders, queues }, take) =
-            (self.edition(edition), poll.take.expect("it is a worker's"));
+        let (queues, take) =
+            (&mut self.edition(edition).queues, poll.take.expect("it is a worker's"));
         if queues.len() == MAX_QUEUES && !queues.contains_key(&take.queue) {
             let unused =
                 queues.iter().filter_map(|(name, it)| Some((it.unused_since()?, name))).min();
@@ -66,8 +67,7 @@ impl Timers {
             };
             queues.remove(&name);
         }
-        let queue =
-            queues.entry(take.queue.clone()).or_insert_with(|| Queue::new(&take.queue, holders));
+        let queue = queues.entry(take.queue.clone()).or_insert_with(|| Queue::new(&take.queue));
         queue.on_poll((key, poll.consumer, poll.lease_ms), &take, traffic, view);
     }
 
@@ -107,6 +107,13 @@ impl Timers {
             queues.retain(|_, it| it.on_tick(holders, partitions, traffic, view));
             !holders.is_empty() || !queues.is_empty()
         });
+    }
+
+    pub(super) fn memory(&self) -> usize {
+        let of = |it: &Edition| {
+            it.holders.memory() + it.queues.values().map(Queue::memory).sum::<usize>()
+        };
+        self.editions.values().map(of).sum()
     }
 
     fn edition(&mut self, name: &str) -> &mut Edition {

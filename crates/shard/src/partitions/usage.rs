@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use edgeward_cluster::{Event, Instant, Quota, View, ms};
+use edgeward_cluster::{Event, Instant, MemoryBudget, Quota, View, ms};
 use edgeward_partition::Effect;
 use edgeward_schema::Reason;
 
@@ -23,7 +23,7 @@ pub(crate) struct Usage {
     quota: Quota,
     /// Until then the quota allows only what relieves this node, because it has just taken over.
     settling_until: Instant,
-    cached_bytes: usize,
+    cache: Cache,
     unapplied_bytes: usize,
     /// What leaders have reserved for the results of writes that are proposed and not yet applied.
     reserved_result_bytes: usize,
@@ -35,6 +35,15 @@ pub(crate) struct Usage {
     /// Whether a snapshot has left pages that the next checkpoint would delete.
     has_spare_pages: bool,
     swept: Swept,
+}
+
+/// The cached state, and what it gives way to.
+struct Cache {
+    bytes: usize,
+    /// What grows with the partitions and cannot be evicted, as of the last tick.
+    table_bytes: usize,
+    /// What that leaves of the cache, if it takes any of it.
+    most_bytes: usize,
 }
 
 /// What the sweeps have counted.
@@ -53,7 +62,7 @@ impl Usage {
             background_moves: 0,
             quota: Quota::default(),
             settling_until: Instant(0),
-            cached_bytes: 0,
+            cache: Cache { bytes: 0, table_bytes: 0, most_bytes: usize::MAX },
             unapplied_bytes,
             reserved_result_bytes: 0,
             grant: Grant::default(),
@@ -134,12 +143,35 @@ impl Usage {
     }
 
     pub(crate) fn cached_bytes(&self) -> usize {
-        self.cached_bytes
+        self.cache.bytes
     }
 
     /// Changed state leaves memory only as fast as the engine takes it, which writes can outrun.
     pub(crate) fn cache_excess(&self, view: View) -> usize {
-        self.cached_bytes.saturating_sub(view.settings().cache_bytes)
+        self.cache.bytes.saturating_sub(self.cache_size(view))
+    }
+
+    /// See [`edgeward_schema::Load::cache_percent`].
+    pub(crate) fn cache_percent(&self, view: View) -> u8 {
+        match self.cache.table_bytes > view.settings().memory.tables() {
+            true => u8::MAX,
+            false => (100 * self.cache.bytes / self.cache_size(view).max(1)).min(100) as u8,
+        }
+    }
+
+    #[inline]
+    fn cache_size(&self, view: View) -> usize {
+        view.settings().cache_bytes.min(self.cache.most_bytes)
+    }
+
+    pub(crate) fn table_bytes(&self) -> usize {
+        self.cache.table_bytes
+    }
+
+    pub(crate) fn on_tables_counted(&mut self, replicas: usize, feed_bytes: usize, view: View) {
+        let bytes = replicas * MemoryBudget::REPLICA_BYTES + feed_bytes;
+        self.cache.most_bytes = view.settings().memory.cache_beside(bytes).unwrap_or(usize::MAX);
+        self.cache.table_bytes = bytes;
     }
 
     pub(crate) fn unapplied_bytes(&self) -> usize {
@@ -165,7 +197,7 @@ impl Usage {
     /// A partition's cached and unapplied bytes have gone from `before` to `after`.
     #[inline]
     pub(super) fn on_resized(&mut self, before: [usize; 2], after: [usize; 2]) {
-        self.cached_bytes = self.cached_bytes + after[0] - before[0];
+        self.cache.bytes = self.cache.bytes + after[0] - before[0];
         self.unapplied_bytes = self.unapplied_bytes + after[1] - before[1];
     }
 

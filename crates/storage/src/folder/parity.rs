@@ -13,6 +13,10 @@ const STRIPES: usize = 8;
 /// All that the tree reads of a file of values as it opens, unless the keys are very long.
 const TAIL_BYTES: usize = 4096;
 
+/// A file is read in pieces of this size, so that covering it takes little memory.
+pub(super) const PIECE_BYTES: usize = 32 * STRIPES * BLOCK;
+
+#[derive(Default)]
 pub(super) struct Parity {
     size: usize,
     checksums: Vec<u64>,
@@ -24,11 +28,21 @@ pub(super) struct Parity {
 
 impl Parity {
     pub(super) fn of(file: &[u8]) -> Self {
-        let mut stripes = vec![0; file.len().min(STRIPES * BLOCK)];
-        file.chunks(STRIPES * BLOCK).for_each(|row| xor(&mut stripes, row));
-        let checksums = file.chunks(BLOCK).map(xxh3_64).collect();
-        let tail = file[file.len().saturating_sub(TAIL_BYTES) / BLOCK * BLOCK..].to_vec();
-        Self { size: file.len(), checksums, stripes, tail }
+        let mut this = Self::default();
+        this.extend(file);
+        this
+    }
+
+    /// Covers the file's next bytes too. All pieces but the last have [`PIECE_BYTES`].
+    pub(super) fn extend(&mut self, piece: &[u8]) {
+        assert!(self.size.is_multiple_of(PIECE_BYTES));
+        self.size += piece.len();
+        self.stripes.resize(self.size.min(STRIPES * BLOCK), 0);
+        piece.chunks(STRIPES * BLOCK).for_each(|row| xor(&mut self.stripes, row));
+        self.checksums.extend(piece.chunks(BLOCK).map(xxh3_64));
+        let tail_bytes = self.size - self.size.saturating_sub(TAIL_BYTES) / BLOCK * BLOCK;
+        self.tail.extend(&piece[piece.len().saturating_sub(tail_bytes)..]);
+        self.tail.drain(..self.tail.len() - tail_bytes);
     }
 
     pub(super) fn encode(&self) -> Vec<u8> {
@@ -84,6 +98,17 @@ fn xor(into: &mut [u8], from: &[u8]) {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_file_in_pieces_has_the_parity_of_the_whole() {
+        for size in [PIECE_BYTES, PIECE_BYTES + 1, PIECE_BYTES + BLOCK, 2 * PIECE_BYTES + 9999] {
+            let file = Vec::from_iter((0..size).map(|at| xxh3_64(&at.to_le_bytes()) as u8));
+            let mut parity = Parity::default();
+            file.chunks(PIECE_BYTES).for_each(|it| parity.extend(it));
+            assert!(parity.encode() == Parity::of(&file).encode());
+            assert!(parity.tail().1 == &file[(size - TAIL_BYTES) / BLOCK * BLOCK..]);
+        }
+    }
 
     #[test]
     fn any_short_run_of_blocks_is_rebuilt_and_two_blocks_of_a_stripe_are_not() {

@@ -11,15 +11,16 @@ use std::any::Any;
 use std::collections::BTreeSet;
 use std::fs;
 use std::io::{ErrorKind, Write};
+use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use lsm_tree::{AbstractTree, AnyTree};
-use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
+use xxhash_rust::xxh3::{Xxh3, xxh3_64, xxh3_128};
 
-use super::files::read_what_can_be;
+use super::files::read_piece;
 use super::manifest::{Listed, Manifest};
-use super::parity::Parity;
+use super::parity::{PIECE_BYTES, Parity};
 use super::tree::writing;
 use super::{failed, sync_path};
 use crate::Error;
@@ -169,12 +170,8 @@ impl Redundancy {
         let listed = manifest.listed()?;
         for file in listed.iter().filter(|it| !self.covered.contains(&it.checksum)) {
             // A file that has gone bad already is for its readers to judge.
-            let bytes = self.read(file, 0)?;
-            if xxh3_128(&bytes) == file.checksum {
-                write_synced(
-                    &self.folder.join(name_of(file.checksum)),
-                    &sealed(Parity::of(&bytes).encode()),
-                )?;
+            if let Some(parity) = self.parity_of(file)? {
+                write_synced(&self.folder.join(name_of(file.checksum)), &sealed(parity.encode()))?;
             }
         }
         self.covered = listed.iter().map(|it| it.checksum).collect();
@@ -183,6 +180,20 @@ impl Redundancy {
         }
         self.copied = Some(version);
         self.prune()
+    }
+
+    /// `None` if the file differs from its checksum.
+    fn parity_of(&self, file: &Listed) -> Result<Option<Parity>, Error> {
+        let (mut parity, mut checksum) = (Parity::default(), Xxh3::new());
+        for start in (0..).step_by(PIECE_BYTES) {
+            let piece = self.read_range(file, start..start + PIECE_BYTES as u64)?;
+            parity.extend(&piece);
+            checksum.update(&piece);
+            if piece.len() < PIECE_BYTES {
+                break;
+            }
+        }
+        Ok((checksum.digest128() == file.checksum).then_some(parity))
     }
 
     fn current(&self, tree: &AnyTree) -> Result<(Manifest, Box<dyn Any + Send>), Error> {
@@ -226,9 +237,13 @@ impl Redundancy {
 
     /// What can be read of a file from `start` on, which is nothing if it is missing.
     fn read(&self, file: &Listed, start: usize) -> Result<Vec<u8>, Error> {
+        self.read_range(file, start as u64..u64::MAX)
+    }
+
+    fn read_range(&self, file: &Listed, range: Range<u64>) -> Result<Vec<u8>, Error> {
         let path = self.engine.join(&file.name);
         let opened = fs::File::open(&path).map_err(|it| Error::unreadable(path.display(), &it));
-        match opened.and_then(|it| read_what_can_be(&it, &path, start as u64)) {
+        match opened.and_then(|it| read_piece(&it, &path, range)) {
             Err(Error::Damaged(_)) => Ok(Vec::new()),
             reading => Ok(reading?.bytes),
         }
