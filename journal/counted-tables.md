@@ -14,7 +14,7 @@ The [budget](memory-budget.md) gave the cache a quarter, whatever else the node 
 | Report full tables as more replicas | Not built. Balancing and the timeouts of elections read that number. A node reports a cache of over 100% in its place, which older nodes take for a full one. |
 | For large values, take only a part of `RLIMIT_DATA` | Not built. The shares for requests must still fit the largest one, and resident memory was near the limit too. |
 | For large values, jemalloc's `retain:false` | Not chosen. It lowered the data segment and not the resident memory, and each hole would be a mapping. |
-| **For large values, take the fixed uses off the cache, and read files in pieces** | Chosen. |
+| **For large values, take the fixed uses off the cache, and keep files and queues in pieces** | Chosen. |
 
 ## Measurements
 

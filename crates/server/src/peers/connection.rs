@@ -109,6 +109,10 @@ async fn write(
             traffic.sent_frames.fetch_or(writing.get_ref().as_ref() != framing::RECEIPT, Relaxed);
         }
         writer.write_all_buf(writing).await?;
+        if writing.get_mut().drop_first() {
+            writing.set_position(0);
+            continue;
+        }
         writer.flush().await?;
         writing.set_position(0);
         writing.get_mut().clear();
