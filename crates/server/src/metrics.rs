@@ -398,11 +398,7 @@ fn register_status(registry: &mut Registry, status: &Status) {
         ("live_intents", "Summed over the partitions led here", stats.live_intents.sum),
         ("live_intents_max", "The most that one of those has", stats.live_intents.max),
         ("cached_bytes", "Memory used by cached state", stats.memory.cached_bytes),
-        (
-            "table_bytes",
-            "Memory used by partitions' records, feeds and queues",
-            stats.memory.table_bytes,
-        ),
+        ("table_bytes", "Memory that cannot be evicted", stats.memory.table_bytes),
         ("write_backlog_bytes", "Waiting for the disk", stats.memory.write_backlog_bytes),
         ("unapplied_bytes", "Slots of uncached partitions", stats.memory.unapplied_bytes),
     ];
