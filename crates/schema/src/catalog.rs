@@ -357,6 +357,12 @@ impl Catalog {
         self.keyspaces.get(keyspace).map_or(DEFAULT_RESULT_TTL_MS, |it| it.result_ttl_ms)
     }
 
+    /// By how much a trade's result time can exceed that, since its decider may be in any keyspace.
+    pub fn result_grace_ms(&self, keyspace: &str) -> u64 {
+        let longest_ms = self.keyspaces.values().map(|it| it.result_ttl_ms).max().unwrap_or(0);
+        self.keyspaces.get(keyspace).map_or(0, |it| longest_ms - it.result_ttl_ms)
+    }
+
     /// The keyspace of that name, the system's included.
     pub fn keyspace(&self, name: &str) -> Option<Cow<'_, Keyspace>> {
         if name != SYSTEM_KEYSPACE {

@@ -50,6 +50,12 @@ impl Level {
         self >= Self::FIFTH
     }
 
+    /// Whether a partition takes part in a trade whose ID is past its own result time, but not past the decider's.
+    #[inline]
+    pub fn graces_results(self) -> bool {
+        self >= Self::FIFTH
+    }
+
     /// Whether backups are of format 7, which `bf22d2d2` cannot read.
     pub fn dates_backups(self) -> bool {
         self >= Self::FIFTH

@@ -6,7 +6,11 @@
 //!
 //! A restore also refuses every ID from before it. That is such a mark, so it is kept apart, and follows the
 //! agreed time back. No write applies twice by that: those that the partition or its backup has seen are in the ranges.
+//!
+//! A trade has its decider's result time, which may be longer than this partition's. Its ID must still change this one only
+//! once. So forgotten results stay in their pages for a *grace*, in which only trades' attempts look at them.
 
+use std::num::NonZeroU64;
 use std::ops;
 
 use serde::{Deserialize, Serialize};
@@ -48,6 +52,9 @@ impl RestoreTime {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Retention {
     ranges: Box<[Range]>,
+    /// Every result from this time on is still stored, forgotten or not. Only [`Self::age`] forgets and leaves it set.
+    #[serde(skip)]
+    pub(crate) graced_from_ms: Option<NonZeroU64>,
 }
 
 /// IDs in `start_ms..kept_ms` are forgotten, and results in `kept_ms..end_ms` are kept.
@@ -73,6 +80,29 @@ impl Retention {
             && id != RequestId::REPEATABLE
     }
 
+    /// Whether any result that `id` has had is still stored, even if it is forgotten.
+    #[inline]
+    pub(crate) fn is_graced(&self, id: RequestId) -> bool {
+        self.graced_from_ms.is_some_and(|it| id.issued_ms() >= it.get())
+    }
+
+    /// Forgets as [`Self::forget_before`] does, but keeps the results of the last `grace_ms` stored. A command with no horizon ends no grace.
+    #[inline]
+    pub(crate) fn age(&mut self, horizon_ms: u64, grace_ms: u64) {
+        if horizon_ms == 0 {
+            return;
+        }
+        let from_ms = (grace_ms > 0).then(|| {
+            let forgotten = self.ranges.iter().rfind(|it| it.has_forgotten_any());
+            let stored_ms = forgotten.map_or(1, |it| it.kept_ms);
+            self.graced_from_ms
+                .map_or(stored_ms, u64::from)
+                .max(horizon_ms.saturating_sub(grace_ms))
+        });
+        self.forget_before(horizon_ms);
+        self.graced_from_ms = from_ms.and_then(NonZeroU64::new);
+    }
+
     /// Notes that a result is now kept for `id`, which must not be forgotten.
     #[inline]
     pub fn record(&mut self, id: RequestId, horizon_ms: u64) {
@@ -94,6 +124,7 @@ impl Retention {
     /// Forgets the results of the IDs that were issued before `horizon_ms`.
     #[inline]
     pub fn forget_before(&mut self, horizon_ms: u64) {
+        self.graced_from_ms = None;
         for range in &mut self.ranges {
             range.kept_ms = range.kept_ms.max(horizon_ms.min(range.end_ms));
         }
@@ -101,6 +132,7 @@ impl Retention {
 
     /// Refuses every ID with a time in `times`, including those that this partition never saw.
     pub fn refuse(&mut self, times: ops::Range<u64>, now_ms: u64) {
+        self.graced_from_ms = None;
         if times.is_empty() {
             return;
         }
@@ -132,9 +164,10 @@ impl Retention {
         self.ranges.iter().map(|range| range.start_ms..range.end_ms).collect()
     }
 
-    /// No result that is kept has an ID from before this time, so older ones may be dropped.
+    /// No result that is kept or graced has an ID from before this time, so older ones may be dropped.
     pub(crate) fn kept_from_ms(&self) -> u64 {
-        self.kept().next().map_or(u64::MAX, |range| range.kept_ms)
+        let kept_ms = self.kept().next().map_or(u64::MAX, |range| range.kept_ms);
+        self.graced_from_ms.map_or(kept_ms, |it| kept_ms.min(it.get()))
     }
 
     /// The horizon that would forget every result, or `None` if none is kept.
@@ -166,7 +199,7 @@ impl Retention {
             let kept_ms = start_ms.checked_add(head.number()?)?;
             Some(Range { start_ms, kept_ms, end_ms: kept_ms.checked_add(head.number()?)? })
         })?;
-        Some(Self { ranges: ranges.into() })
+        Some(Self { ranges: ranges.into(), graced_from_ms: None })
     }
 
     fn kept(&self) -> impl Iterator<Item = &Range> {

@@ -26,6 +26,8 @@ const IS_SEALED: u8 = 1;
 const HAS_JOURNAL: u8 = 2;
 /// From level 5. They follow the journal.
 const HAS_SPELLS: u8 = 64;
+/// From level 5. Its time follows the flags.
+const HAS_GRACE: u8 = 128;
 
 impl State {
     /// Writes out what has changed since the last seal or open. From then on, `Pages` must serve
@@ -100,6 +102,7 @@ impl Contents {
         let spells = self.spells.as_ref().filter(|it| !it.is_empty());
         let flags = u8::from(self.is_sealed) * IS_SEALED
             + u8::from(self.journal.is_some()) * HAS_JOURNAL
+            + u8::from(self.retention.graced_from_ms.is_some()) * HAS_GRACE
             + u8::from(spells.is_some()) * HAS_SPELLS;
         let (head, has_fourth) = (&mut sealer.head, flags != 0 || self.trades.is_some());
         if self.level != Level::default() || self.holds.is_some() || has_fourth {
@@ -110,6 +113,7 @@ impl Contents {
         }
         if has_fourth {
             head.push(flags);
+            self.retention.graced_from_ms.iter().for_each(|it| head.number(it.get()));
         }
         self.journal.iter_mut().for_each(|it| it.seal(sealer));
         spells.iter().for_each(|it| it.seal(&mut sealer.head));
@@ -117,8 +121,8 @@ impl Contents {
     }
 
     fn open(head: &mut Cursor, ledger: &mut Ledger) -> Option<Self> {
-        let flags;
-        Some(Self {
+        let (flags, graced_from_ms);
+        let mut contents = Self {
             version: Version(head.number()?),
             now_ms: head.number()?,
             retention: Retention::open(head)?,
@@ -161,6 +165,7 @@ impl Contents {
             },
             is_sealed: {
                 flags = head.byte().unwrap_or(0);
+                graced_from_ms = if flags & HAS_GRACE == 0 { 0 } else { head.number()? };
                 flags & IS_SEALED != 0
             },
             journal: match flags & HAS_JOURNAL {
@@ -175,6 +180,8 @@ impl Contents {
                 true => None,
                 false => Some(Box::new(PackedRecord::open(head)?)),
             },
-        })
+        };
+        contents.retention.graced_from_ms = NonZeroU64::new(graced_from_ms);
+        Some(contents)
     }
 }

@@ -54,6 +54,21 @@ impl Contents {
         self.results.insert(deed.receipt_id(), marks, &Err(Rejection::MadeByAnother), pager)
     }
 
+    /// For a request whose receipt was found. A server that then asked for the outcome must not hear that nothing has applied.
+    #[cold]
+    pub(super) fn refuse_as_done(
+        &mut self,
+        id: RequestId,
+        fingerprint: u64,
+        pager: &mut Pager,
+    ) -> Result<Outcome, Damage> {
+        let refusal = Err(Rejection::MadeByAnother);
+        if !id.is_private() {
+            self.results.insert(id, Marks { fingerprint, subject: 0 }, &refusal, pager)?;
+        }
+        Ok(refusal)
+    }
+
     /// Whether this attempt at the request may hold keys here.
     pub(super) fn check_request(
         &mut self,
@@ -63,7 +78,7 @@ impl Contents {
     ) -> Result<Result<(), Rejection>, Damage> {
         if !request.is_made_by(attempt) {
             return Ok(Err(Rejection::Malformed));
-        } else if self.has_forgotten(attempt) {
+        } else if self.has_lost_track_of(attempt) {
             return Ok(Err(Rejection::RequestIdExpired));
         }
         Ok(match self.results.find(request.id, request.sender, pager)? {

@@ -101,6 +101,8 @@ impl Dice {
         let level = if self.sent.len() < 40 { first } else { later };
         let clock =
             Clock { level, is_agreed: self.below(10) > 0, ..Clock::agreed(now_ms, RETENTION_MS) };
+        let has_grace = level.graces_results() && !now_ms.is_multiple_of(97);
+        let clock = clock.with_grace(if has_grace { RETENTION_MS } else { 0 });
         let command = match self.below(40) {
             1 if now_ms.is_multiple_of(2) => Command::Lapse(clock),
             0 | 1 => Command::Tick(clock),

@@ -266,3 +266,35 @@ fn a_holder_keeps_an_id_for_its_trade_and_a_player_takes_only_its_own() {
     assert!(Player(7).pay(&mut replica).is_ok());
     assert_eq!(Player(7).prepare(&mut replica, 9), Err(Rejection::RequestIdReused));
 }
+
+#[test]
+fn a_holder_knows_its_ids_for_the_grace_unless_their_results_have_been_dropped() {
+    use Rejection::{RequestIdExpired, RequestIdReused};
+    let tick = |replica: &mut Replica, elapsed_ms, grace_ms| {
+        replica.now_ms += elapsed_ms;
+        replica.apply(&Command::Tick(replica.clock().with_grace(grace_ms)));
+        replica.reopen();
+    };
+    let prepare = |replica: &mut Replica, id: RequestId| {
+        let decider = Party { keyspace: "local".into(), name: text("other") };
+        let request = TradeRequest { id, sender: None, fingerprint: 7, manner: Manner::Alone };
+        let step = TradeStep::Prepare { decider, others: Vec::new(), request: Some(request) };
+        let body = Body::of_trade(Some(&Body::encode(&actions_only([add("gold", 1)]))?), step);
+        let (id, clock) = (RequestId(id.0 + 100), replica.clock().with_grace(9 * RETENTION_MS));
+        replica.apply(&Command::Write { id, body, clock }).expect("it is a write").map(drop)
+    };
+    let cases = [
+        (9 * RETENTION_MS, [Err(RequestIdReused), Ok(())]),
+        (RETENTION_MS / 2, [Err(RequestIdExpired), Err(RequestIdExpired)]),
+        (0, [Err(RequestIdExpired), Err(RequestIdExpired)]),
+    ];
+    for (grace_ms, outcomes) in cases {
+        let mut replica = Replica::at(Level::FIFTH);
+        let ids = [replica.next_id(), replica.next_id()];
+        replica.write_as(ids[0], &actions_only([put("k", "v")])).unwrap();
+        tick(&mut replica, 2 * RETENTION_MS, grace_ms);
+        tick(&mut replica, RETENTION_MS, 9 * RETENTION_MS);
+        assert_eq!(ids.map(|id| prepare(&mut replica, id)), outcomes, "{grace_ms}");
+        assert_eq!(replica.read(&Read::Outcome(ids[0])), Err(RequestIdExpired));
+    }
+}

@@ -122,23 +122,55 @@ fn views_draw_no_partition_from_its_writer() -> Result<(), Violation> {
 }
 
 #[test]
-fn a_trade_has_the_shortest_result_time_of_its_keyspaces() {
+fn a_trade_has_its_deciders_result_time_and_its_id_still_changes_a_holder_once()
+-> Result<(), Violation> {
+    let mut plan = calm();
+    plan.result_ttl_ms = 2000;
+    let mut market = Market::open_in([0, 1], plan)?;
+    let (bank, bob) = (Address::new("bank".into(), "vault".into()), market.bob.clone());
+    market.cluster.set_keyspace("bank", Some(Tolerance::LOCAL))?;
+    let parts = [(&bank, add("lent", 1)), (&bob, add("gold", 1))];
+    let [loan, reuse] = [(); 2].map(|()| market.cluster.draw_trade(COORDINATOR, &parts));
+    let (Operation::Trade(trade), Operation::Write { body, .. }) =
+        (&reuse, market.cluster.identify(&Write::Transaction(add("gems", 1))))
+    else {
+        unreachable!()
+    };
+    let write = Operation::Write { id: trade.id, body };
+    market.cluster.ask_as(None, COORDINATOR, &bob, write.clone())?.expect("it is calm");
+    for _ in 0..5 {
+        market.cluster.wait(1000)?;
+        market.write(3, &bob, &Write::Transaction(add("gems", 1)))?.expect("it is calm");
+    }
+    let late = market.cluster.ask_as(None, COORDINATOR, &bob, write)?;
+    assert_eq!(late, Err(Failure::Rejected(Rejection::RequestIdExpired)));
+    market.ask(loan)?.expect("its decider still keeps such results");
+    assert_eq!(market.ask(reuse)?, Err(Failure::Rejected(Rejection::RequestIdReused)));
+    assert_eq!(market.read(3, &bob)?, Ok(Some(1)));
+    Ok(())
+}
+
+#[test]
+#[should_panic(expected = "its decider still keeps such results")]
+fn open_bug_a_holder_with_large_results_and_a_short_result_time_refuses_a_timely_trade() {
     let play = || -> Outcome {
         let mut plan = calm();
         plan.result_ttl_ms = 2000;
         let mut market = Market::open_in([0, 1], plan)?;
         let (bank, bob) = (Address::new("bank".into(), "vault".into()), market.bob.clone());
         market.cluster.set_keyspace("bank", Some(Tolerance::LOCAL))?;
-        let loan = market
-            .cluster
-            .draw_trade(COORDINATOR, &[(&bank, add("lent", 1)), (&bob, add("gold", 1))]);
+        let parts = [(&bank, add("lent", 1)), (&bob, add("gold", 1))];
+        let loan = market.cluster.draw_trade(COORDINATOR, &parts);
+        let mut look = add("gems", 1);
+        let map = Action::Put { key: "map".into(), value: vec![7; 600_000].into(), ttl_ms: None };
+        look.actions.extend([map, Action::Get { key: "map".into() }]);
         for _ in 0..5 {
-            market.write(3, &bob, &Write::Transaction(add("gems", 1)))?.expect("it is calm");
+            market.write(3, &bob, &Write::Transaction(look.clone()))?.expect("it is calm");
             market.cluster.wait(1000)?;
         }
         market.ask(loan)
     };
-    assert_eq!(play(), Ok(Err(Failure::Rejected(Rejection::RequestIdExpired))));
+    play().expect("no rule is broken").expect("its decider still keeps such results");
 }
 
 #[test]
