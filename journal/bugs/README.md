@@ -466,6 +466,9 @@ Checks that were wrong, too kind, or dependent on timing.
 - [Two ways in which a given-up zone still drops its copies](copies-that-a-given-up-zone-still-drops.md). Open.
 - [Dead keepers hold up a move between live zones](a-move-that-keepers-hold-up.md). Open.
 - [One request ID paid twice](one-id-paid-twice.md).
+- [A timely trade was called expired](a-timely-trade-that-had-expired.md). Open for partitions with large results.
+- [A resumed node voted before it had asked](a-resumed-node-that-voted-first.md). Open: its fix failed two stories.
+- [A read from nearby was older than it said](a-pause-that-one-clock-missed.md).
 - [A restore waited for a registry](a-registry-taken-back-under-a-restore.md) whose creation its own write had taken back.
 - [Forked workers made the same request IDs](forks-that-drew-the-same-numbers.md).
 - [Python let go of changes, and of writes' fates, too soon](python-let-go-too-soon.md).

@@ -366,6 +366,11 @@ impl NodeHandle {
         self.shared.unix_ms()
     }
 
+    /// This machine's own clock.
+    pub(crate) fn wall_ms(&self) -> u64 {
+        self.shared.wall_ms()
+    }
+
     /// Whether [`Self::unix_ms`] is the time that most zones agree on.
     pub(crate) fn has_agreed_time(&self) -> bool {
         self.shared.agreed_offset_ms.load(Relaxed) != NOT_AGREED
