@@ -8,6 +8,8 @@
 
 **Fix.** Watches and kept results go the way of reads. What the feeds read comes with a `Claim`, and is held until a quorum has upheld that. A timer needs a round that began once it was read. A change needs a round, or a write's commit, that began once its poll had come.
 
+The first fix took a write for committed once the log had no later slot. A proposal enters the log only at the flush, so a rerun of the case showed the erased value again.
+
 To confirm first and read afterwards would begin the rounds again for each poll. To have `erase` wait for every former leader would not help timers.
 
 **Test.** The four scripts of `partition/deposed.rs`.

@@ -70,9 +70,10 @@ impl<'a> Feeder<'a> {
 
     /// Asks a quorum, unless one has answered since the claim's time.
     pub fn confirm(&mut self, Claim { ballot, since }: Claim, env: &mut Env) -> Standing {
+        let are_writes_done = self.leading.writes.is_empty();
         if ballot != self.core.leader().ballot() || !self.is_sure || self.is_stuck() {
             Standing::Lost
-        } else if self.leading.reads.has_led_since(since, self.core, env) {
+        } else if self.leading.reads.has_led_since((since, are_writes_done), self.core, env) {
             Standing::Upheld
         } else {
             Standing::Pending

@@ -74,6 +74,12 @@ fn a_feeds_changes_need_a_round_or_a_commit_that_began_after_the_poll_came() {
     group.hosts[0].wait(1);
     let after = group.hosts[0].now();
     for (asked_at, expected) in [(before, Standing::Upheld), (after, Standing::Pending)] {
+        // A write that has only been proposed proves nothing, even before it is in the log.
+        if asked_at == after {
+            let put = group.put("other", 10);
+            let key = group.hosts[0].admit(put);
+            group.hosts[0].handle(Input::Request(key));
+        }
         let read =
             group.hosts[0].call(|it, env| feeder(it, env).unwrap().stretch(reader, asked_at, env));
         let (stretch, claim) = read.unwrap().unwrap();
