@@ -43,11 +43,13 @@ Most outages need none of this. A node notes the time in its host's memory, as a
 ## What a tester found in it
 
 - A state kept its lags after `accept-time`, until its next command. A later restart under fast clocks then brought a timer forward by the first outage. Such a state now asks for a tick, as one with a provisional deadline does.
+- A revocation was dropped by the vouched time, so a revoked token worked again once the clocks were mended. Revocations and retired keys now go by a time that has surely come.
 - A feed's records bear the vouched time, and a rewind stopped at the first that was dated after its moment.
 
 ## What is left
 
 A timer or a match whose request has no ID is dated by the vouched time. If that proves to be fast, it is late by as much. Refusing them would break HTTP callers after every honest outage.
 
+A state keeps eight lags, and each timer of a caller whose clock is over a minute slow takes two. Others' timers there are then late by the outage.
 A restart moves a node's anchor, so each roll of the whole cluster allows one more minute of steps. So does each whole restart after a reboot.
 A search for new timers passes at most 1,024 old ones of a partition that fall among them.

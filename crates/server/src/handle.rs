@@ -376,6 +376,11 @@ impl NodeHandle {
         self.shared.agreed_offset_ms.load(Relaxed) != NOT_AGREED
     }
 
+    /// The agreed time, or else one that has surely come. Only this may end anything.
+    pub(crate) fn surely_past_ms(&self) -> u64 {
+        time_by(&self.shared.agreed_offset_ms).or_else(|| self.reached_ms()).unwrap_or(0)
+    }
+
     /// Whether most zones' clocks show [`Self::unix_ms`]. That is enough for whatever can be undone.
     pub(crate) fn knows_time_of_day(&self) -> bool {
         self.has_agreed_time() || self.shared.vouched_offset_ms.load(Relaxed) != NOT_AGREED

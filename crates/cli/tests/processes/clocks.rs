@@ -134,6 +134,29 @@ fn after_an_outage_new_keys_and_timers_end_unaided_and_old_ones_wait() {
     run(&cluster, 3, "edgeward get local/ada pass");
 }
 
+/// Each revocation drops those of tokens that have long expired.
+#[test]
+fn a_restart_under_fast_clocks_forgets_no_revocation() {
+    let cluster = TestCluster::running(1, &[]);
+    let signer = Secrets::read_signer(&cluster.secrets().signing_key_path()).unwrap();
+    let [stolen, other, admin] = [1, 2, 200].map(|days| {
+        let rules = vec![whole_keyspaces(Access::Admin, &[ALL_KEYSPACES])];
+        let expires_at = SystemTime::now() + Duration::from_secs(days * 86_400);
+        signer.sign("admin", &Grant { rules, ..Grant::default() }, expires_at).unwrap()
+    });
+    let revoke = |id| format!("edgeward token revoke {id} --token {} --timeout 60s", admin.secret);
+    run(&cluster, 0, &revoke(stolen.id));
+    ZONE.iter().for_each(|node| _ = cluster.terminate(*node).unwrap());
+    cluster.set_rules(&wrong_by(40 * 24 * HOUR_MS, &ZONE)).unwrap();
+    cluster.start_all().unwrap();
+    until_refused(&cluster, true);
+    until("the revocation", || shell(&cluster, &revoke(other.id.clone())).status.success());
+    cluster.set_rules(&Rules::harmless()).unwrap();
+    until_agreed(&cluster, 0);
+    let refusal = run(&cluster, 1, &format!("edgeward keyspace list --token {}", stolen.secret));
+    assert!(refusal.contains("revoked"), "{refusal}");
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
 async fn a_wrong_zone_fails_no_write_and_expires_no_key() {
     let cluster = TestCluster::running(3, &[]);

@@ -9,6 +9,9 @@ use edgeward_store::{Rejection, Version, Write};
 use crate::Violation;
 use crate::agenda::{MS, Micros};
 
+/// No run makes so many changes. A restore skips more versions, since it takes its first from the time.
+const SKIPPED_BY_A_RESTORE: u64 = 100_000;
+
 #[derive(Default)]
 pub(crate) struct Watches {
     /// For each partition and version that a watcher has been brought to, when the first such step began.
@@ -39,6 +42,7 @@ impl Watches {
             }
             Err(Failure::Rejected(Rejection::ChangesGone { oldest }))
                 if !self.erased.contains(&partition)
+                    && oldest.0 < after.0.saturating_add(SKIPPED_BY_A_RESTORE)
                     && let Some(marked) = self.marks.get(&(partition, *after))
                     && span.end - marked < MAX_HISTORY_AGE_MS * MS =>
             {

@@ -161,7 +161,7 @@ impl Cluster for Service {
         // The ID is logged only once it has proved not to be a secret that was given by mistake.
         let revoker = caller.admin(None, "revoke token")?.claims().id();
         let revoke = |catalog: &mut Catalog| {
-            revocations::revoke(catalog, id, revoker, caller.handle.unix_ms())
+            revocations::revoke(catalog, id, revoker, caller.handle.surely_past_ms())
         };
         change_catalog(&caller, timeout, revoke).await?;
         tracing::info!(token = id, "revoked a token");

@@ -39,7 +39,7 @@ pub(super) async fn add(
     }
     let add = |catalog: &mut Catalog| {
         token.check_key_is_unlimited(catalog)?;
-        keys.add(catalog, &key, caller.handle.unix_ms())
+        keys.add(catalog, &key, caller.handle.surely_past_ms())
     };
     change_catalog(caller, timeout, add).await?;
     tracing::info!(key = key.id, key.fingerprint, ?key.rules, "added a signing key");
