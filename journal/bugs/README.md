@@ -213,6 +213,7 @@ Tokens that had ended, and clients that could stop a node.
 
 ## Recovery
 
+- [`lost restore` took a live match for one that had ended](a-birth-that-a-slow-clock-dated.md)
 - [A lost zone took a group's unread changes, with no gap](a-lost-zone-left-no-gap.md)
 - [A restore in place kept a pin that the backup lacked](a-pin-that-outlasted-a-restore.md)
 - [An old schedule's complete backups were refused when they were needed](a-backup-that-named-no-edition.md)

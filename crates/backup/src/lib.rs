@@ -67,6 +67,7 @@ mod take;
 mod target;
 mod trail;
 mod transfers;
+mod unsaved;
 mod upkeep;
 mod vanished;
 mod whole;

@@ -1,7 +1,7 @@
 //! Rolls lost partitions forward from their backups along their [`Trail`]s, into salvages.
 //!
 //! **The rule: a chain begins at a backup's image, or at a birth after that backup began.** What a complete backup
-//! lacks had ended, whatever older records say. `dealings` finishes the trades of what is rolled.
+//! lacks had ended, as far as `unsaved` can tell. `dealings` finishes the trades of what is rolled.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -20,6 +20,7 @@ use crate::last_copy::LastCopy;
 use crate::replay::{Replayed, Track, begins_afresh, copy};
 use crate::take::describe;
 use crate::trail::Trail;
+use crate::unsaved::{Start, Unsaved, Verdict};
 use crate::{Admin, Backup, Erasures, Holdings, Place, Survey};
 
 /// A trail that was written within this time is taken to have outlasted the loss.
@@ -47,12 +48,14 @@ struct Rolling<'a> {
     copies: BTreeMap<Bytes, LastCopy>,
     /// The version of each partition in the newest complete backup, and when that began.
     saved: (BTreeMap<Bytes, u64>, u64),
+    /// When it says that it began.
+    claimed_ms: u64,
     /// Its trails are read from this time on.
     from_ms: u64,
     /// The files that its trails lack, each with its time.
     missing: Vec<(u64, String)>,
-    /// When each of the others last began afresh.
-    births_ms: BTreeMap<Bytes, u64>,
+    /// The partitions that it lacks.
+    unsaved: BTreeMap<Bytes, Unsaved>,
 }
 
 /// What one keyspace's trail comes to.
@@ -100,7 +103,7 @@ pub async fn roll(
     let current = rolled.trails.iter().filter(|it| it.1.is_some_and(|it| it + CURRENT_MS > now_ms));
     rolled.followed.extend(current.filter_map(|it| Some(Trail::at(&it.0)?.keyspace().into())));
     let (times, mut images) = (dealings.times(), BTreeMap::new());
-    let mut outcomes = Vec::from_iter(all.iter_mut().map(|it| it.finish(survey, &times)));
+    let mut outcomes = Vec::from_iter(all.iter_mut().map(|it| it.finish(survey, &times, now_ms)));
     for (it, outcome) in all.iter().zip(&mut outcomes) {
         images.append(&mut outcome.rolled);
         rolled.risks.extend(dealings.halves(it.saved.1, &outcome.versions));
@@ -188,7 +191,7 @@ impl<'a> Rolling<'a> {
                 trails.insert(root.to_string(), trail);
             }
         }
-        let (trails, (tracks, copies, saved, from_ms, missing, births_ms)) =
+        let (trails, (tracks, copies, saved, from_ms, missing, unsaved)) =
             (Vec::from_iter(trails.into_values()), Default::default());
         Ok((!trails.is_empty()).then_some(Self {
             edition,
@@ -197,9 +200,10 @@ impl<'a> Rolling<'a> {
             tracks,
             copies,
             saved,
+            claimed_ms: 0,
             from_ms,
             missing,
-            births_ms,
+            unsaved,
         }))
     }
 
@@ -232,6 +236,7 @@ impl<'a> Rolling<'a> {
             newest.map_or((0, 0), |it| (it.started_ms, it.trail_from_ms()));
         let (trails, edition) = (std::mem::take(&mut self.trails), edition_number(self.edition));
         let from_ms = self.from_ms;
+        self.claimed_ms = self.saved.1;
         for trail in &trails {
             let add = |file_ms, record: FeedRecord| {
                 if record.edition == edition {
@@ -270,13 +275,14 @@ impl<'a> Rolling<'a> {
             Some(version) if record.event() == Event::Change && record.version > *version => {
                 *started_ms = record.time_ms.min(*started_ms);
             }
-            None if is_wanted
-                && begins_afresh(&record)
-                && (record.partners.is_empty() || record.event() == Event::Change) =>
-            {
-                let born_ms = self.births_ms.entry(copy(name)).or_default();
-                *born_ms =
-                    u64::max(*born_ms, if record.time_ms == 0 { file_ms } else { record.time_ms });
+            None if is_wanted => {
+                let is_birth = begins_afresh(&record)
+                    && (record.partners.is_empty() || record.event() == Event::Change);
+                let time_ms = if record.time_ms == 0 { file_ms } else { record.time_ms };
+                self.unsaved
+                    .entry(copy(name))
+                    .or_default()
+                    .note(file_ms, is_birth.then_some(time_ms));
             }
             _ => {}
         }
@@ -286,7 +292,10 @@ impl<'a> Rolling<'a> {
         }
     }
 
-    fn finish(&mut self, survey: &Survey, times: &BTreeMap<String, u64>) -> Outcome {
+    fn finish(&mut self, survey: &Survey, times: &BTreeMap<String, u64>, now_ms: u64) -> Outcome {
+        // Only a backup with an agreed date spares the earlier files.
+        let start =
+            Start { claimed_ms: self.claimed_ms, at_ms: self.saved.1, is_agreed: self.from_ms > 0 };
         let mut outcome = Outcome::default();
         for (_, file) in self.missing.iter().filter(|it| it.0 >= self.saved.1) {
             outcome.risks.push(format!("{file} is missing, with whatever changes it had"));
@@ -300,9 +309,15 @@ impl<'a> Rolling<'a> {
             let (name, saved) = (self.name_of(&partition), self.holdings.get(&partition));
             let (has_settings, last) = (track.has_settings(), track.last());
             let Replayed { image, breaks } = track.finish(partition.clone(), survey.zone(), times);
-            let had_ended = self.births_ms.get(&partition).is_some_and(|it| *it < self.saved.1);
-            if had_ended && !image.is_deleted {
-                continue;
+            if let Some(unsaved) = self.unsaved.get(&partition).filter(|_| !image.is_deleted) {
+                let Verdict { has_ended, is_sure } = unsaved.judge(start, now_ms);
+                let fate = if has_ended { "left out" } else { "restored" };
+                outcome.risks.extend((!is_sure).then(|| {
+                    format!("no clock can tell whether {name} had ended before the backup, and it is {fate}")
+                }));
+                if has_ended {
+                    continue;
+                }
             }
             let (version, committed) = (image.version, saved.map_or(0, |it| it.committed));
             if !breaks.is_empty() && last > committed {

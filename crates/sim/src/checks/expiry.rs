@@ -20,11 +20,13 @@ fn has_ended(sight: &Sight, clock: Clock) -> bool {
     sight.end_ms.is_some_and(|it| is_due(it, clock))
 }
 
-/// A provisional deadline bears a time of day, and so is judged by the one that most zones vouch for.
+/// A provisional deadline bears a time of day, so most zones must vouch for that, and its time to live must have been counted.
 pub(super) fn check_lapse(mut before: Sight, after: &Sight, clock: Clock) -> Result<(), String> {
     let keys = before.expiries_ms.iter_mut().map(|(key, at_ms)| (Some(*key), at_ms));
     for (key, at_ms) in keys.chain(before.end_ms.as_mut().map(|it| (None, it))) {
-        if before.provisional.contains(&key) && *at_ms <= clock.vouched_ms {
+        let is_counted =
+            before.counted_ms.get(&(key, *at_ms)).is_some_and(|it| *it <= clock.now_ms);
+        if before.provisional.contains(&key) && is_counted && *at_ms <= clock.vouched_ms {
             *at_ms = 0;
         }
     }

@@ -2,7 +2,7 @@
 //!
 //! It runs the store's own code, so it judges nothing. It shows `trades` and `expiry` what each slot did.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use edgeward_history::{Items, Key};
@@ -28,6 +28,8 @@ pub(super) struct Sight {
     pub(super) expiries_ms: Vec<(Key, u64)>,
     /// The keys whose deadlines are provisional. `None` stands for the whole partition.
     pub(super) provisional: BTreeSet<Option<Key>>,
+    /// For each deadline that was set by a vouched time: the time reached at which its time to live is over.
+    pub(super) counted_ms: BTreeMap<(Option<Key>, u64), u64>,
     /// When the whole partition expires.
     pub(super) end_ms: Option<u64>,
     /// The attempts that hold keys here.
@@ -53,7 +55,20 @@ impl Shadow {
     /// Returns what it held before, and the result of a write.
     pub(super) fn apply(&mut self, it: &Command) -> (Sight, Option<Result<Written, Rejection>>) {
         let result = self.state.apply(&it.encode(), &mut self.pages).expect("no page is read");
-        let sight = self.look();
+        let mut sight = self.look();
+        sight.counted_ms = self.sight.counted_ms.clone();
+        if let Command::Write { clock, .. } | Command::Lapse(clock) = it
+            && clock.vouched_ms != 0
+        {
+            let keys = sight.expiries_ms.iter().map(|(key, at_ms)| (Some(*key), *at_ms));
+            for deadline in keys.chain(sight.end_ms.map(|it| (None, it))) {
+                let left_ms = deadline.1.saturating_sub(clock.vouched_ms);
+                sight
+                    .counted_ms
+                    .entry(deadline)
+                    .or_insert(clock.reached_ms.saturating_add(left_ms));
+            }
+        }
         (std::mem::replace(&mut self.sight, sight), result)
     }
 

@@ -542,7 +542,7 @@ fn after_a_power_cut_nobody_waits_for_a_keeper_that_was_removed() -> Result<(), 
         cluster.wait(10_000)?;
         assert!(cluster.try_put(A, 0)?.is_ok());
     }
-    Ok(())
+    cluster.finish()
 }
 
 #[test]

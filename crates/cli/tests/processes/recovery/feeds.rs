@@ -254,12 +254,17 @@ async fn a_partition_that_was_lost_with_its_zone_is_told_of_as_restored() {
     let said = String::from_utf8_lossy(&late.stderr);
     assert!(late.status.code() == Some(4) && said.contains("zone z2 have yet to hear"), "{said}");
     cluster.run(&format!("lost restore z2 --from {backup} --confirm z2"));
-    let lines = cluster.operator("feed local stats --count 2").output().unwrap().stdout;
+    let lines = cluster.operator("feed local stats --count 3").output().unwrap().stdout;
     let lines = serde_json::Deserializer::from_slice(&lines).into_iter::<Json>();
     let lines = Vec::from_iter(lines.map(Result::unwrap));
     assert_eq!(
-        [&lines[0]["event"], &lines[1]["event"], &lines[1]["items"][0]["value"]],
-        ["restored", "state", "1"]
+        [
+            &lines[0]["event"],
+            &lines[1]["event"],
+            &lines[2]["event"],
+            &lines[2]["items"][0]["value"]
+        ],
+        ["gap", "restored", "state", "1"]
     );
 }
 
@@ -380,8 +385,11 @@ async fn a_group_begins_only_once_a_frozen_node_leads_nothing() {
         }
         sum
     };
-    let before = leads_taken().await;
-    let led = write().await.iter().filter(|it| it.leader == Some(2)).count() as u64;
+    write().await;
+    for name in &names {
+        client.partition("local", name.clone()).move_to("z0-s2").await.unwrap();
+    }
+    let (before, led) = (leads_taken().await, names.len() as u64);
     cluster.pause(frozen).unwrap();
     [0, 1].into_iter().for_each(|it| cluster.until_metric(NodeId(it), "peers_down", |it| it > 0.0));
     cluster.run("keyspace alter local --feed audit");
