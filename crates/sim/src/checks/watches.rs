@@ -10,6 +10,7 @@ use crate::Violation;
 use crate::agenda::{MS, Micros};
 
 /// No run makes so many changes. A restore skips more versions, since it takes its first from the time.
+/// Either side may be the newer: a zone that is cut off answers from a generation that has been replaced.
 const SKIPPED_BY_A_RESTORE: u64 = 100_000;
 
 #[derive(Default)]
@@ -42,7 +43,7 @@ impl Watches {
             }
             Err(Failure::Rejected(Rejection::ChangesGone { oldest }))
                 if !self.erased.contains(&partition)
-                    && oldest.0 < after.0.saturating_add(SKIPPED_BY_A_RESTORE)
+                    && oldest.0.abs_diff(after.0) < SKIPPED_BY_A_RESTORE
                     && let Some(marked) = self.marks.get(&(partition, *after))
                     && span.end - marked < MAX_HISTORY_AGE_MS * MS =>
             {
