@@ -277,7 +277,9 @@ impl Table {
 
     /// In a large zone only a few nodes monitor each one closely, and they warn the others.
     pub(super) fn warn_of(&mut self, node: NodeId) {
-        let may_not_know = |it: &Peer| self.may_rest || it.pace() == Pace::Slow;
+        // A spare node watches nobody closely, even while it is watched so.
+        let may_not_know =
+            |it: &Peer| self.may_rest || it.pace() == Pace::Slow || it.report().load.replicas == 0;
         let told =
             self.in_touch().filter(|it| it.place().is_near && may_not_know(it) && !it.is_down());
         let warnings = Vec::from_iter(told.map(|it| Signal::Warn(it.member().node, node)));
