@@ -1,12 +1,15 @@
 # `edgeward feed` and `edgeward timers` ended wrongly
 
-**Who found it.** Testers, and the last two rows a review.
+**Who found it.** Testers and a review.
 
 | how it showed | cause | fix | test, in `processes::consumers` |
 |---|---|---|---|
 | Ctrl-C did nothing while the pipe was full | The write blocked the thread that handles the signal | It has a thread of its own, and a batch that was not printed is not acknowledged | `ctrl_c_ends_a_feed…` |
 | `feed` exited with 1 after it had acknowledged batches | An acknowledgement was not counted as a change | It exits with 4 | `a_feed_that_fails_after…` |
 | `--until-idle` exited with 0 when no node could be asked | Silence was taken for nothing | It fails unless it has a node that serves | `a_worker_that_has_lost_every_node…` |
+| So it did when all of a zone of `--zones` was dead | Only the client's own node was judged | A node of each named zone must answer | `a_consumer_or_worker_of_a_dead_zone…` |
 | `issue 'ack KEY'` did its other actions, though there was no such timer | The condition was dropped | It is refused | `a_new_partition_cannot_acknowledge_a_timer` |
 
-**Cost.** A thread for each printed batch.
+**Cost.** A thread for each printed batch, and a status from each node of the named zones at the end.
+
+**What is left.** With no `--zones`, both still end as idle beside a dead zone. That check must leave out zones that are given up, or that the keyspace does not allow.

@@ -50,3 +50,4 @@ What checks and measurements found, each on the commit that it names.
 - [A disk and cores for each site](a-disk-for-each-site.md): `peak` and a zone's loss on twelve machines beside a bare write, and real power cuts.
 - [The gate for the whole fleet](the-gate-for-the-fleet.md): what machines with much steal do to a small cluster.
 - [The check of the promises on `23319d84`](the-check-of-23319d84.md), with feeds, rewinds, timers and the upgrade: nothing lost, one hang, and few seeds.
+- [The tests of the fixes after `bf22d2d2`](the-tests-of-the-fixes.md): what is open, what held, and what is not timed.

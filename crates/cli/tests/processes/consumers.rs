@@ -52,6 +52,24 @@ fn a_worker_that_has_lost_every_node_does_not_end_as_idle() {
 }
 
 #[test]
+fn a_consumer_or_worker_of_a_dead_zone_does_not_end_as_idle() {
+    let cluster = TestCluster::running(2, &[]);
+    run(&cluster, 0, "edgeward keyspace alter local --feed audit");
+    let nodes = cluster.nodes();
+    let end = |zone, code| {
+        ["feed local audit", "timers local mail"].map(|command| {
+            run(&cluster, code, &format!("edgeward {command} --zones {zone} --until-idle 1s"))
+        })
+    };
+    end("z1", 0);
+    nodes[nodes.len() / 2..].iter().for_each(|it| cluster.kill(*it).unwrap());
+    for said in end("z1", 1) {
+        assert!(said.contains("no node of zone z1 answers"), "{said}");
+    }
+    end("z0", 0);
+}
+
+#[test]
 fn a_new_partition_cannot_acknowledge_a_timer() {
     let steps = [("issue local --lifetime 1h 'ack k' 'add gold 5'", 1, "no keys to test")];
     check(&TestCluster::running(1, &[]), &steps);
