@@ -1,6 +1,16 @@
 # The tests of the fixes after `bf22d2d2`
 
-Testers who had not written the fixes tried other forms of each bug on real nodes. This is what they found in `36a5139d`, among forks, feeds, timers, erasure, cut sites and charging. Every control passed. The causes are by reading.
+Testers who had not written the fixes tried other forms of each bug on real nodes. The finds below are of `36a5139d`, among forks, feeds, timers, erasure, cut sites and charging. Every control passed. The causes are by reading.
+
+## The cases of the bugs
+
+Each of the 132 scripts that show a bug of `bf22d2d2` ran once, on a release build of `462da2aa`, eight at a time on a busy host.
+
+| verdict | scripts | |
+|---|---|---|
+| pass | 105 | |
+| cannot set up | 5 | They restart a cluster hours later and wait for `status --check`, which now asks for `cluster accept-time`. With that step added, all five pass |
+| fail | 22 | Eight at the edge of the fault model, nine under floods, and five waits. They are among the [known issues](../../docs/known-issues.md) |
 
 ## Open
 
@@ -10,6 +20,8 @@ Testers who had not written the fixes tried other forms of each bug on real node
 | `keyspace alter --feed` times out for a keyspace with f_d = 2, beside two dead nodes and a leaderless `local` partition. `bf22d2d2` does not | 3 of 3 | `may_follow_silent` reads a count of all keyspaces | Count by keyspace |
 | It also times out beside a node that answers clients and hears no peer, as in `bf22d2d2` | 1 of 1 | `first_obstacle` waits for every node that answers | Count one that no peer hears as silent |
 | A player that hangs up on a transaction or a trade is not charged for 900 KB that it read | 2 of 2 | Those are charged in `Caller::reply`, which a hang-up never reaches | Charge them where reads are charged |
+
+A worker also got cancelled timers after a node had thawed, in 4 runs of 5. That is mended: `462da2aa` gave none in 3 runs.
 
 One lead is not traced: in 2 runs of 10, a partition with f_d = 0 gave its feed nothing for over 6 s after its node's restart.
 
