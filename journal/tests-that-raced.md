@@ -28,6 +28,9 @@ if its node stalls for some 10 ms, and when one copy is refused the other is sti
 That test and two like it now ask again after that very answer, and still demand the 1.
 A second model checked that by reading, and accepted it. Each step must still end with its code and its text. These tests would no longer notice a client that only now and then doubts without cause.
 
+Two tests of exit codes made a closed pipe with `exec 3> >(true); wait $!`. Bash 5.2 can reap that child first, and its `wait` then gives 255: 23 times in 48,000 on a busy machine, and once in CI.
+They now close the reading end of a FIFO, which takes no child.
+
 ## Wrong turns
 
 - We blamed the second row on the test's polling, which keeps the leader's state in memory. It failed again without the polling.

@@ -434,13 +434,18 @@ async fn a_player_with_a_prefix_creates_nothing_and_gets_its_result_after_the_ma
     assert_eq!(play(holder(&cluster, "ada", GRANTS[0]).await).await.unwrap().version, version);
 }
 
+/// A script that runs a command into a pipe whose reader has gone already.
+fn unread(line: &str) -> String {
+    let pipe = "mkfifo $OUT/pipe; exec 4<>$OUT/pipe 3>$OUT/pipe 4<&-; rm $OUT/pipe";
+    format!("{pipe}; edgeward {line} >&3")
+}
+
 #[test]
 fn an_exit_code_says_whether_anything_was_changed() {
     let cluster = TestCluster::running(1, &[]);
     run(&cluster, 4, "edgeward txn local/a 'add gold 5' > /dev/full");
     run(&cluster, 1, "edgeward txn local/a --if 'gold > 5' 'add gold 5' > /dev/full");
-    // The reader has gone before the command begins.
-    let closed = |line: &str| format!("exec 3> >(true); wait $!; edgeward {line} >&3 2>&3");
+    let closed = |line: &str| format!("{} 2>&3", unread(line));
     run(&cluster, 3, &closed("txn local/a --if 'gold > 5' 'add gold 5'"));
     run(&cluster, 3, &closed("get local/a hat"));
     run(&cluster, 0, &closed("watch local/a --snapshot"));
@@ -472,8 +477,7 @@ fn the_commands_that_change_files_exit_with_4_once_they_have_begun() {
     run(&cluster, 0, here);
 
     run(&cluster, 1, "edgeward disk adopt --data $OUT/nowhere");
-    let closed = |line: &str| format!("exec 3> >(true); wait $!; edgeward {line} >&3");
-    run(&cluster, 0, &closed("disk inspect --data $OUT/there/n1"));
+    run(&cluster, 0, &unread("disk inspect --data $OUT/there/n1"));
     run(&cluster, 1, "edgeward disk inspect --data $OUT/there/n1 > /dev/full");
     let prune = "disk prune --yes --data $OUT/n1/data";
     run(&cluster, 0, "mkdir $OUT/n1/data/remains-1");
@@ -487,7 +491,7 @@ fn the_commands_that_change_files_exit_with_4_once_they_have_begun() {
         });
         code
     };
-    assert_eq!(once_allowed(&closed(prune)), Some(0));
+    assert_eq!(once_allowed(&unread(prune)), Some(0));
     run(&cluster, 0, "test ! -e $OUT/n1/data/remains-1");
     run(&cluster, 0, "mkdir $OUT/n1/data/remains-1; touch $OUT/n1/data/remains-2");
     assert_eq!(once_allowed(&format!("edgeward {prune}")), Some(4));
