@@ -70,8 +70,7 @@ pub(super) async fn host(generator: Rc<Generator>) -> Result<()> {
     let Some(matches) = &plan.scenario.matches else { return Ok(()) };
     let stream = u64::from(generator.site.0) << 32 | generator.client_index as u64;
     let (mut rng, mut alarm) = (SmallRng::seed_from_u64(!plan.seed ^ stream), Alarm::new()?);
-    let clients = plan.topology.sites().len() * plan.scenario.load.clients_per_site;
-    let per_s = (matches.per_s + matches.regional_per_s) / clients as f64;
+    let per_s = (matches.per_s + matches.regional_per_s) * plan.client_share(generator.site);
     let (mut tasks, mut due_us) = (JoinSet::new(), poisson_gap_us(per_s, &mut rng));
     while due_us < matches.until_us(plan.measured.end) {
         clock.wait(&mut alarm, due_us).await;

@@ -1,4 +1,4 @@
-//! The game servers: one client of the real SDK at each site, and what each of them does.
+//! The game servers: the clients of the real SDK at each site, and what each of them does.
 
 mod bank;
 mod before_and_after;

@@ -70,9 +70,14 @@ pub(crate) fn reserve_core() -> Result<usize> {
 }
 
 /// The cores that the load is pinned to, if the nodes are pinned, and how many threads it has.
-pub(crate) fn load_cores(load: &Load, node_cores: &[Vec<usize>]) -> Result<(Vec<usize>, usize)> {
+/// Its busiest site has work for `needed`.
+pub(crate) fn load_cores(
+    load: &Load,
+    node_cores: &[Vec<usize>],
+    needed: usize,
+) -> Result<(Vec<usize>, usize)> {
     let mut cores = allowed_cores()?;
-    let mut threads = cores.len().div_ceil(5);
+    let mut threads = cores.len().div_ceil(5).max(needed).min(cores.len());
     if node_cores.is_empty() {
         cores.clear();
     } else {

@@ -4,6 +4,7 @@
 //! what to do. Times are microseconds since the load began.
 
 mod chaos;
+mod clients;
 mod episode;
 mod faults;
 mod moves;
@@ -52,6 +53,8 @@ pub(crate) struct Plan {
     pub(crate) steady: Range<u64>,
     /// The steady part, and then the phases of each such fault.
     pub(crate) phases: Vec<Phase>,
+    /// By site.
+    threads_needed: Vec<usize>,
 }
 
 /// A time during which a partition's players are at one site.
@@ -88,8 +91,10 @@ impl Plan {
             measured,
             steady,
             phases,
+            threads_needed: Vec::new(),
         };
         moves::draw(&mut plan, &pull, rng);
+        plan.threads_needed = clients::needed(&plan);
         Ok(plan)
     }
 

@@ -41,6 +41,21 @@ fn every_scenario_gives_every_machine_the_same_plan() {
 }
 
 #[test]
+fn only_a_site_that_would_fill_a_thread_gets_more_clients() {
+    let clients = |writes_per_s: u32| {
+        let overrides = [format!("load.writes_per_s={writes_per_s}")];
+        let scenario = Scenario::read(&folder().join("peak.toml"), &overrides).unwrap();
+        let topology = map::topology_on(&scenario.cluster, &["localhost".parse().unwrap()]);
+        let plan = Plan::draw(scenario, 1, topology.unwrap()).unwrap();
+        let mut used = BTreeSet::new();
+        used.extend(plan.numbers().map(|number| plan.client_index_of(number, SiteId(0))));
+        assert_eq!(used, (0..plan.clients_at(SiteId(0))).collect());
+        [0, 1].map(|site| plan.clients_at(SiteId(site)))
+    };
+    assert_eq!([50_000, 220_000].map(clients), [[1, 1], [3, 1]]);
+}
+
+#[test]
 fn the_city_keeps_its_skew_through_a_rush_hour() {
     let plan = plan("rush-hour");
     let mut rates: Vec<_> = plan.partitions.iter().map(|it| it.writes_per_s).collect();

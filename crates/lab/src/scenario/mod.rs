@@ -131,8 +131,9 @@ pub(crate) struct Load {
     pub(crate) swap_share: f64,
     /// When a request is given up as failed.
     pub(crate) deadline_s: f64,
+    /// The least. A site gets one for each 30,000 requests a second.
     pub(crate) clients_per_site: usize,
-    /// For each machine. Zero takes a fifth of its cores, or all that pinned nodes leave.
+    /// For each machine. Zero takes a fifth of its cores, or all that pinned nodes leave, or what its busiest site needs.
     pub(crate) threads: usize,
 }
 
