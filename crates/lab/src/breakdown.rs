@@ -16,8 +16,8 @@ const PARTS: usize = Stage::Reply as usize + 2;
 pub(crate) struct Breakdown(BTreeMap<u16, (u64, [u64; PARTS])>);
 
 impl Breakdown {
-    /// `latency_us` counts from when the request was due. What the spans leave of it is the lab's.
-    pub(crate) fn add(&mut self, latency_us: u64, spans: &[Span]) {
+    /// `latency_us` counts from when the request was due. What the spans leave of it is the lab's, and is returned.
+    pub(crate) fn add(&mut self, latency_us: u64, spans: &[Span]) -> u64 {
         let group = ((latency_us.max(1) as f64).log2() * GROUPS_PER_DOUBLING) as u16;
         let (count, sums) = self.0.entry(group).or_default();
         *count += 1;
@@ -27,6 +27,7 @@ impl Breakdown {
             left_us = left_us.saturating_sub(span.micros.into());
         }
         sums[PARTS - 1] += left_us;
+        left_us
     }
 
     pub(crate) fn merge(&mut self, other: Self) {
@@ -67,8 +68,8 @@ mod tests {
     #[test]
     fn the_median_and_the_tail_each_show_their_own_cause() {
         let (mut here, mut there) = (Breakdown::default(), Breakdown::default());
-        (0..970).for_each(|_| here.add(3000, &[Span::new(Stage::Link, 2000)]));
-        (0..30).for_each(|_| there.add(50_000, &[Span::new(Stage::Sync, 50_000)]));
+        (0..970).for_each(|_| _ = here.add(3000, &[Span::new(Stage::Link, 2000)]));
+        (0..30).for_each(|_| _ = there.add(50_000, &[Span::new(Stage::Sync, 50_000)]));
         here.merge(there);
         let rounded = |quantile| {
             let parts = here.near(quantile).into_iter();

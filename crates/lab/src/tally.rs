@@ -70,6 +70,10 @@ pub(crate) enum Measure {
     Refusal,
     /// How long after they were due the lab sent its requests.
     Lateness,
+    /// The same for the traced requests of one phase, at one site.
+    SiteLateness(u16, u16),
+    /// The part of a phase's traced `local` writes that passed in the lab, before the SDK had them and after.
+    WriteInLab(u16),
     /// `local` writes that were due in one tenth of the steady time.
     Tenth(u8),
     /// Requests that were due in one phase, by its place in the plan.
@@ -124,10 +128,12 @@ pub(crate) enum Count {
     MovedMatches,
     ServerCpuUs,
     LabCpuUs,
-    /// Of the cores that the run may use: all their time, their busy time, and the hypervisor's.
+    /// Of the cores that the run may use: all their time, their busy time, the hypervisor's, and that in which
+    /// they idled while a thread waited for a disk.
     CoreUs,
     BusyUs,
     StolenUs,
+    DiskWaitUs,
     Elections,
     ElectionMessages,
     ElectionZones,
@@ -158,6 +164,8 @@ pub(crate) enum Count {
     /// Writes that no consumer got, and records that came again. Also under second 0.
     FeedMisses,
     FeedRepeats,
+    /// Partitions that the set-up could not bring to their players. Also under second 0.
+    BegunAway,
     /// This and the rest are levels, summed over the nodes.
     RssBytes,
     DiskBytes,
@@ -176,7 +184,10 @@ pub(crate) enum Worst {
     SettledLiveIntents,
     SettledElectionZones,
     SettledLocalElectionZones,
+    /// From the start, until the nodes were ready and until the partitions were.
+    ReadyUs,
     SetUpUs,
+    ReadBackUs,
     /// The size of the crowd, and what each of them adds to its node's memory.
     Players,
     RssBytesPerPlayer,

@@ -1,5 +1,6 @@
 //! What is done to every partition before the load and after it.
 
+use std::cell::Cell;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -26,6 +27,8 @@ const FEW_SITES: usize = 24;
 const MORE_IN_A_TURN: usize = 4;
 const FILLS_AT_ONCE_PER_PARTITION: usize = 4;
 const SET_UP_PATIENCE: Duration = Duration::from_secs(90);
+/// A site that has taken no leader for this long is slow, and the run begins without the rest of them.
+const HOMING_PATIENCE: Duration = Duration::from_secs(20);
 const PAGE_KEYS: u32 = 1000;
 
 /// How many of a machine's clients may work on all their partitions at once. On a crowded machine a few at full
@@ -36,7 +39,7 @@ pub(crate) fn turns(plan: &Plan, machines: usize, cores: usize) -> Option<Arc<Se
 }
 
 /// Creates the partitions whose players begin at this site, fills them, and brings back any whose
-/// leader has left meanwhile, so that every run begins alike.
+/// leader has left meanwhile, so that every run begins alike. Those that a slow site does not take back are counted.
 pub(crate) async fn set_up(generator: Rc<Generator>) -> Result<()> {
     let generator = &*generator;
     for_each_partition(generator, 0, SMALL_AT_ONCE, |number| {
@@ -51,14 +54,39 @@ pub(crate) async fn set_up(generator: Rc<Generator>) -> Result<()> {
     if generator.plan.has_only_a_slow_disk(generator.site) {
         return Ok(());
     }
-    for_each_partition(generator, 0, SMALL_AT_ONCE, |number| async move {
-        let location = generator.locate(number, generator.deadline()).await;
-        if location.is_some_and(|location| location.site == generator.site_name()) {
-            return Ok(());
-        }
-        place(generator, number, generator.move_here(number)).await
+    let refusing_since = &Cell::new(None);
+    for_each_partition(generator, 0, SMALL_AT_ONCE, |number| {
+        bring_home(generator, number, refusing_since)
     })
     .await
+}
+
+async fn bring_home(
+    generator: &Generator,
+    number: u32,
+    refusing_since: &Cell<Option<Instant>>,
+) -> Result<()> {
+    let location = generator.locate(number, generator.deadline()).await;
+    if location.is_some_and(|location| location.site == generator.site_name()) {
+        return Ok(());
+    }
+    while refusing_since.get().is_none_or(|since| since.elapsed() < HOMING_PATIENCE) {
+        match generator.place(number, generator.move_here(number), generator.deadline()).await {
+            Ok(_) => {
+                refusing_since.set(None);
+                return Ok(());
+            }
+            Err(error) if is_passing(&error) => {
+                refusing_since.set(refusing_since.get().or(Some(Instant::now())));
+                tokio::time::sleep(RETRY_PAUSE).await;
+            }
+            Err(error) => {
+                return Err(error).with_context(|| format!("cannot move partition {number}"));
+            }
+        }
+    }
+    generator.desk.tally.borrow_mut().count(Count::BegunAway, 0, 1);
+    Ok(())
 }
 
 async fn place(generator: &Generator, number: u32, request: Request) -> Result<()> {

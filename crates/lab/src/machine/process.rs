@@ -33,6 +33,7 @@ pub(super) struct CoreTime {
     pub(super) busy_us: u64,
     /// Time in which the hypervisor ran something else on a core that had work to do.
     pub(super) stolen_us: u64,
+    pub(super) disk_wait_us: u64,
 }
 
 /// `stat` is the text of `/proc/stat`.
@@ -49,6 +50,7 @@ pub(super) fn core_time(stat: &str, cores: &[usize]) -> CoreTime {
             time.all_us += (busy + idle + iowait + steal) * tick_us;
             time.busy_us += busy * tick_us;
             time.stolen_us += steal * tick_us;
+            time.disk_wait_us += iowait * tick_us;
         }
     }
     time
@@ -68,7 +70,7 @@ mod tests {
     fn only_the_runs_own_cores_are_counted() {
         let stat =
             "cpu  9 9 9 9 9 9 9 9 0 0\ncpu0 5 5 5 5 5 5 5 5 0 0\ncpu1 1 0 2 90 3 0 0 4 0 0\n";
-        let CoreTime { all_us, busy_us, stolen_us } = core_time(stat, &[1]);
+        let CoreTime { all_us, busy_us, stolen_us, .. } = core_time(stat, &[1]);
         assert_eq!((100 * busy_us / all_us, 100 * stolen_us / all_us), (3, 4));
     }
 }

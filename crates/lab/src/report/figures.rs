@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use super::{Phases, Summary, Trend, disk, matches, shown};
+use super::{Host, Phases, Summary, Trend, disk, matches, shown};
 use crate::bins::{second, whole_seconds};
 use crate::peers::Comparison;
 use crate::plan::SECOND_US;
@@ -67,13 +67,15 @@ const QUANTILES: [(&str, Measure, f64, f64); 48] = [
     ("lab_lateness_p99_ms", Measure::Lateness, 0.99, MS),
 ];
 
-const WORSTS: [(&str, Worst, f64); 9] = [
+const WORSTS: [(&str, Worst, f64); 11] = [
     ("settled_live_intents_max", Worst::SettledLiveIntents, 1.0),
     ("settled_election_zones_max", Worst::SettledElectionZones, 1.0),
     ("settled_local_election_zones_max", Worst::SettledLocalElectionZones, 1.0),
     ("players", Worst::Players, 1.0),
     ("rss_kb_per_player", Worst::RssBytesPerPlayer, 1024.0),
+    ("ready_s", Worst::ReadyUs, S),
     ("set_up_s", Worst::SetUpUs, S),
+    ("read_back_s", Worst::ReadBackUs, S),
     ("idle_cpu_percent_per_node", Worst::IdleCpuUs, S / 100.0),
     ("clock_error_ms", Worst::ClockErrorUs, MS),
     ("fault_lateness_max_ms", Worst::FaultLatenessUs, MS),
@@ -102,6 +104,7 @@ impl Figures {
             .add("worst_site_p99_ms", sites.map(|(_, it)| it.quantile(0.99) / MS).reduce(f64::max));
         figures.add_outages(summary);
         figures.0.extend(Phases::of(summary).figures());
+        figures.0.extend(Host::of(summary).figures());
         figures.add_struck(summary);
         figures.add_capacity(summary);
         figures.add_costs(summary);
@@ -292,6 +295,7 @@ impl Figures {
             summary.tally.has(Count::SwapsBegun).then(|| (begun - joined).abs()),
         );
         let trades = [
+            ("partitions_begun_away", Count::BegunAway),
             ("feed_missed_changes", Count::FeedMisses),
             ("feed_repeated_changes", Count::FeedRepeats),
             ("trades", Count::Trades),

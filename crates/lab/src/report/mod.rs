@@ -3,6 +3,7 @@
 
 mod disk;
 mod figures;
+mod host;
 mod matches;
 mod page;
 mod phases;
@@ -20,6 +21,7 @@ use serde_json::{Map, Value, json};
 
 use crate::climb::Climb;
 use figures::Figures;
+use host::Host;
 use phases::{Phases, span};
 pub(crate) use summary::Summary;
 use traces::Traces;
@@ -88,6 +90,7 @@ fn render(summary: &Summary, out: &Path) -> Result<Report> {
     details.extend(Trend::of(summary).lines());
     details.extend(Phases::of(summary).lines());
     details.extend(Traces::of(summary).lines());
+    details.extend(Host::of(summary).lines());
     let unanswered = summary.tally.unanswered.1.iter().take(UNANSWERED_PRINTED);
     details.extend(unanswered.map(|request| format!("UNANSWERED {request}")));
     details.extend(targets.iter().map(ToString::to_string));
@@ -150,6 +153,7 @@ fn to_json(summary: &Summary, figures: &Figures) -> Value {
         "tenths": Trend::of(summary).to_json(),
         "seconds": seconds::to_json(summary),
         "phases": Phases::of(summary).to_json(),
+        "host": Host::of(summary).to_json(),
         "traces": Traces::of(summary).to_json(),
         "struck_leaders": summary.tally.struck_leaders.iter().map(struck).collect::<Vec<_>>(),
         "failing_partitions": summary.tally.failing_partitions,

@@ -5,7 +5,7 @@ use std::ops::Range;
 use super::figures::Figures;
 use super::plot::{Plot, escape};
 use super::seconds::longest_sync_ms;
-use super::{Phases, Summary, Traces, Trend, coverage, shown};
+use super::{Host, Phases, Summary, Traces, Trend, coverage, shown};
 use crate::bins::{bin_us, second};
 use crate::climb::Climb;
 use crate::plan::SECOND_US;
@@ -71,8 +71,12 @@ pub(super) fn render(summary: &Summary, figures: &Figures) -> String {
     } else {
         r#"<span class="bad">The checks failed, so no figure of this run counts.</span>"#.into()
     };
-    let violations: String =
-        summary.violations().map(|it| format!("<pre>{}</pre>", escape(&it))).collect();
+    let host = Host::of(summary);
+    let violations: String = summary
+        .violations()
+        .chain(host.warnings())
+        .map(|it| format!("<pre>{}</pre>", escape(&it)))
+        .collect();
     let all =
         figures.iter().map(|(name, value)| format!("<div>{name} <b>{}</b></div>", shown(value)));
     let (targets, all) = (targets(summary, figures), all.collect::<String>());

@@ -42,6 +42,13 @@ pub(super) fn to_json(summary: &Summary) -> Value {
             ("engine_mb", count(Count::EngineBytes, 1e6)),
             ("written_mb", count(Count::WrittenBytes, 1e6)),
             ("server_cores", count(Count::ServerCpuUs, 1e6)),
+            ("lab_cores", count(Count::LabCpuUs, 1e6)),
+            ("stolen_cores", count(Count::StolenUs, 1e6)),
+            ("writes", count(Count::Writes, 1.0)),
+            ("leading", count(Count::Leading, 1.0)),
+            ("balanced", count(Count::Balanced, 1.0)),
+            ("repaired", count(Count::Repaired, 1.0)),
+            ("peers_lost", count(Count::PeersLost, 1.0)),
         ];
         let entry = |(name, value): (&str, Option<f64>)| Some((name.into(), number(value?)));
         Value::from(columns.into_iter().filter_map(entry).collect::<Map<_, _>>())
