@@ -182,6 +182,7 @@ Writes that applied twice, and answers that were false.
 ## Access
 
 - [`erase` succeeded beside a fork that kept the values](an-erasure-beside-a-fork.md)
+- [`erase` succeeded beside a given-up zone that had the values](an-erasure-beside-a-returning-zone.md)
 - [A deleted value outlasted every purge](deleted-values-under-a-patch.md)
 - [A key that could only read took the backup's changes](a-reading-key-took-a-feed.md)
 Tokens that had ended, and clients that could stop a node.
@@ -289,6 +290,7 @@ Backups, restores, imports and lost zones.
 
 ## Hangs
 
+- [A new group waited for partitions and nodes that could not matter](a-group-that-waited-for-strangers.md)
 - [A feed's own reads of the disk kept it from ever finishing them](a-feed-that-its-own-reads-kept-out.md)
 - [Nodes with slow clocks could not start on a fresh certificate](a-slow-clock-that-stopped-a-start.md)
 - [Clocks that were ahead for seconds locked every client out for months](certificates-renewed-by-a-wrong-clock.md)

@@ -11,7 +11,8 @@ use edgeward_client::api::inspect_partitions_response::Record;
 use edgeward_client::api::list_partitions_response::Entry;
 use edgeward_client::api::{
     ExportPartitionRequest, ExportPartitionResponse, GetStatusRequest, IdentifyClusterRequest,
-    Item, Keyspace, ListKeyspacesRequest, ListPartitionsRequest, TrackRestoreRequest,
+    Item, Keyspace, ListKeyspacesRequest, ListPartitionsRequest, ListPartitionsResponse,
+    TrackRestoreRequest,
 };
 use edgeward_client::{Client, ClusterClient, Error, Fate, Reason};
 use edgeward_store::Level;
@@ -138,17 +139,29 @@ impl Admin {
 
     /// Sets its clock by a node's agreed time, and reads it. It needs no quorum.
     pub(crate) async fn now(&self, keyspace: &str) -> Result<Now> {
-        let skipped = Vec::from_iter(0..DIRECTORIES_PER_PAGE);
-        let request =
-            ListPartitionsRequest { keyspace: keyspace.into(), skipped, ..Default::default() };
-        let page = self.call(async |mut it| it.list_partitions(request.clone()).await).await;
-        match page {
+        match self.list_nothing(keyspace).await {
             Ok(page) => page.agreed_ms.into_iter().for_each(|it| self.clock.set(it)),
             // A token that may write only some names can import, but is told no time.
             Err(error) if error.reason() == Reason::Forbidden => {}
             Err(error) => return Err(error.into()),
         }
         Ok(self.clock.now())
+    }
+
+    /// The zones that have been given up and are not back, as far as one node knows.
+    pub async fn given_up_zones(&self, keyspace: &str) -> Result<Vec<String>, Error> {
+        Ok(self.list_nothing(keyspace).await?.fenced_zones)
+    }
+
+    /// What a listing has besides entries. It needs no quorum.
+    pub(crate) async fn list_nothing(
+        &self,
+        keyspace: &str,
+    ) -> Result<ListPartitionsResponse, Error> {
+        let skipped = Vec::from_iter(0..DIRECTORIES_PER_PAGE);
+        let request =
+            ListPartitionsRequest { keyspace: keyspace.into(), skipped, ..Default::default() };
+        self.call(async |mut it| it.list_partitions(request.clone()).await).await
     }
 
     /// Whether the cluster is at level 3 or above. A node may have yet to hear of that, so only the root

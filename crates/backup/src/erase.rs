@@ -3,7 +3,7 @@
 //! A whole restore begins its editions and then reads the notes. This writes the notes and then lists the editions.
 //! So either the restore leaves the partition out, or this fails.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
 
 use anyhow::{Context, Result, ensure};
@@ -17,6 +17,7 @@ use edgeward_client::api::{
 use edgeward_client::{Error, Reason, RequestId};
 use futures_util::{StreamExt, TryStreamExt, stream};
 
+use crate::unerased::Search;
 use crate::{Admin, Backup, Erasures, Place};
 
 /// What an erasure has reached, and what it could not.
@@ -26,7 +27,7 @@ pub struct Erased {
     /// The backups in those locations that are of another cluster's keyspace of that name, and so heed no note.
     /// For one that may be, it has why its manifest cannot be read.
     pub foreign: Vec<String>,
-    /// The forked copies of those partitions, which nothing changes until they are released.
+    /// The copies of those partitions that are or will be forks, which nothing changes until they are released.
     pub forks: Vec<String>,
 }
 
@@ -45,7 +46,7 @@ pub async fn erase(
         foreign.extend(foreign_backups(root, keyspace, &cluster_id).await?);
     }
     let places = Vec::from_iter(roots.iter().map(|it| Erasures::place(it, keyspace, &cluster_id)));
-    let done = Cell::new(0);
+    let (done, reached) = (Cell::new(0), RefCell::new(BTreeSet::new()));
     let erase = async |name: &Bytes| {
         // A match's name is never used again.
         let mut version = if ends_at_ms(name).is_some() { u64::MAX } else { 0 };
@@ -56,6 +57,7 @@ pub async fn erase(
             let erased = erase_in(admin, edition, name, id).await;
             let erased = erased
                 .with_context(|| format!("cannot erase {edition}/{}", name.escape_ascii()))?;
+            reached.borrow_mut().extend((erased > 0).then(|| (edition.clone(), name.clone())));
             // No backup is of an edition that was never published, and its versions are above the name's next ones.
             if it.state() != State::Abandoned {
                 version = version.max(erased);
@@ -72,8 +74,13 @@ pub async fn erase(
     let is_known =
         editions_of(admin, keyspace).await?.iter().all(|it| editions.contains(&it.edition));
     ensure!(is_known, "a restore has replaced {keyspace} meanwhile: run this again");
-    let forks =
-        crate::forks::of_names(admin, keyspace, names).await.context("cannot look for forks")?;
+    let mut fenced = BTreeSet::new();
+    for edition in &editions {
+        let listed = admin.list_nothing(edition).await?;
+        fenced.extend([listed.fenced_zones, listed.open_fences, listed.settled_fences].concat());
+    }
+    let search = Search { admin, keyspace, names, erased: reached.into_inner(), fenced };
+    let forks = search.run().await.context("cannot look for forks")?;
     Ok(Erased { editions, foreign, forks })
 }
 

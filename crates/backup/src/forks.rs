@@ -143,7 +143,7 @@ fn is_clients(keyspace: &str, name: &[u8]) -> bool {
 }
 
 /// Of each node, `None` if it does not answer. One that is counting is given some time to finish.
-async fn all_stats(admin: &Admin) -> Vec<(u32, Option<Stats>)> {
+pub(crate) async fn all_stats(admin: &Admin) -> Vec<(u32, Option<Stats>)> {
     let stats = async |node| {
         let deadline = Instant::now() + ANSWER_WITHIN;
         loop {
@@ -168,7 +168,7 @@ async fn copies(admin: &Admin, keyspace: &str, node: u32) -> Result<Copies> {
     copies.buffered(admin.pace.parallel).try_collect().await
 }
 
-async fn names(admin: &Admin, keyspace: &str, node: u32) -> Result<Vec<Bytes>> {
+pub(crate) async fn names(admin: &Admin, keyspace: &str, node: u32) -> Result<Vec<Bytes>> {
     let (mut cluster, mut names) = (admin.client.cluster(Some(node)).await?, Vec::new());
     let mut next = Some(0);
     while let Some(start) = next {
@@ -197,22 +197,4 @@ impl Source<'_> {
         let mut seen = self.admin.client.in_time(call).await.map_err(|it| self.cannot_read(it))?;
         Ok(seen.records.pop().and_then(|it| Remnant::of(self.node, &it)))
     }
-}
-
-/// The forked copies of these partitions in any edition of a keyspace, on the nodes that answer.
-pub(crate) async fn of_names(
-    admin: &Admin,
-    keyspace: &str,
-    wanted: &BTreeSet<Bytes>,
-) -> Result<Vec<String>> {
-    let mut found = Vec::new();
-    for (node, stats) in all_stats(admin).await {
-        let editions = stats.unwrap_or_default().forked.into_keys();
-        for edition in BTreeSet::from_iter(editions.filter(|it| public_name(it) == keyspace)) {
-            let forked =
-                names(admin, &edition, node).await?.into_iter().filter(|it| wanted.contains(it));
-            found.extend(forked.map(|it| format!("{edition}/{} on n{node}", it.escape_ascii())));
-        }
-    }
-    Ok(found)
 }

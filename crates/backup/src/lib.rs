@@ -67,6 +67,7 @@ mod take;
 mod target;
 mod trail;
 mod transfers;
+mod unerased;
 mod unsaved;
 mod upkeep;
 mod vanished;

@@ -98,6 +98,12 @@ impl Timers {
         Ok(self.0.take().await?.timers)
     }
 
+    /// As [`Feed::silent_zones`].
+    #[doc(hidden)]
+    pub fn silent_zones(&self) -> BoxFuture<'static, Vec<String>> {
+        self.0.silent_zones()
+    }
+
     /// Gives back the timers that [`Self::next`] has yet to return. The others keep their leases.
     pub async fn close(mut self) {
         self.0.receipts.extend(std::mem::take(&mut self.0.given));
@@ -183,17 +189,35 @@ impl Feed {
 
     /// Asks each node how far behind the group is there. It takes no records.
     pub async fn backlogs(&self) -> Result<Vec<(u32, FeedResponse)>, Error> {
-        let ask = |node| {
-            let request = FeedRequest {
-                node,
-                consumer: random_number(),
-                lease_ms: Some(0),
-                ..self.request.clone()
-            };
-            let answer = Operation::new(&self.client, Request::Feed(request)).into_future();
-            async move { Ok((node, answer.await?)) }
-        };
+        let ask = async |node| Ok((node, probe(&self.client, &self.request, node).await?));
         join_all(self.nodes(&self.client.topology()).map(ask)).await.into_iter().collect()
+    }
+
+    /// Those of its zones of which no node answers. It asks nothing until it is awaited.
+    #[doc(hidden)]
+    pub fn silent_zones(&self) -> BoxFuture<'static, Vec<String>> {
+        let (client, request, named) =
+            (self.client.clone(), self.request.clone(), self.zones.clone());
+        Box::pin(async move {
+            let topology = client.topology();
+            let zones =
+                topology.zones.iter().filter(|it| named.is_empty() || named.contains(&it.name));
+            let mut asking = Vec::new();
+            for zone in zones {
+                let nodes = zone.sites.iter().flat_map(|it| &it.nodes);
+                let mut answers =
+                    FuturesUnordered::from_iter(nodes.map(|it| probe(&client, &request, it.id)));
+                asking.extend((!answers.is_empty()).then_some(async move {
+                    while let Some(answer) = answers.next().await {
+                        if answer.is_ok_and(|it| it.waiting_partitions.is_some()) {
+                            return None;
+                        }
+                    }
+                    Some(zone.name.clone())
+                }));
+            }
+            join_all(asking).await.into_iter().flatten().collect()
+        })
     }
 
     /// No change that the group has yet to acknowledge is older. After a move or an election it may say 10 s too much.
@@ -272,4 +296,15 @@ impl Feed {
         let request = FeedRequest { node, receipt, lease_ms, ..self.request.clone() };
         Operation::new(&self.client, Request::Feed(request))
     }
+}
+
+/// A poll that takes nothing.
+fn probe(
+    client: &Client,
+    like: &FeedRequest,
+    node: u32,
+) -> <Operation<FeedResponse> as IntoFuture>::IntoFuture {
+    let request =
+        FeedRequest { node, consumer: random_number(), lease_ms: Some(0), ..like.clone() };
+    Operation::new(client, Request::Feed(request)).into_future()
 }

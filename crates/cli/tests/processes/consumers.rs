@@ -70,6 +70,32 @@ fn a_consumer_or_worker_of_a_dead_zone_does_not_end_as_idle() {
 }
 
 #[test]
+fn with_no_zone_named_a_dead_one_counts_only_if_something_may_wait_there() {
+    let cluster = TestCluster::running(3, &[]);
+    cluster.run("keyspace create near --zones z0,z1");
+    for keyspace in ["local", "regional", "near"] {
+        cluster.run(&format!("keyspace alter {keyspace} --feed audit"));
+    }
+    cluster.run("put local/ada gold 1 --site z2-s0");
+    let end = |keyspace, code| {
+        [("read --feed audit", "feed"), ("write", "timers")].map(|(access, command)| {
+            let token = format!("edgeward token create it --keyspace {keyspace} --access {access}");
+            let command = format!("edgeward {command} {keyspace} audit --until-idle 1s");
+            run(&cluster, code, &format!("EDGEWARD_TOKEN=$({token}) {command}"))
+        })
+    };
+    end("local", 0);
+    cluster.zone("z2").into_iter().for_each(|it| cluster.kill(it).unwrap());
+    for said in end("local", 1) {
+        assert!(said.contains("no node of zone z2 answers"), "{said}");
+    }
+    end("near", 0);
+    end("regional", 0);
+    cluster.run("lost restore z2 --keyspace local --empty-if-missing --confirm z2");
+    end("local", 0);
+}
+
+#[test]
 fn a_new_partition_cannot_acknowledge_a_timer() {
     let steps = [("issue local --lifetime 1h 'ack k' 'add gold 5'", 1, "no keys to test")];
     check(&TestCluster::running(1, &[]), &steps);

@@ -4,26 +4,33 @@ use std::io;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use edgeward_client::api::{Reason, json};
+use edgeward_backup::{Admin, Pace};
+use edgeward_client::api::{Keyspace, json};
 use edgeward_client::{BoxFuture, Client, Error};
-use futures_util::StreamExt;
-use futures_util::stream::FuturesUnordered;
 use tokio::sync::oneshot;
 
 use super::output::Output;
 
 pub(super) struct Printer {
     client: Client,
-    /// Those that were named.
-    zones: Vec<String>,
+    /// Only if no zone was named, so that it also takes what other zones lead in place of a dead one.
+    keyspace: Option<String>,
+    silent_zones: BoxFuture<'static, Vec<String>>,
     until_idle: Duration,
     ctrl_c: BoxFuture<'static, io::Result<()>>,
 }
 
 impl Printer {
-    pub(super) fn new(client: &Client, zones: Vec<String>, until_idle: Option<Duration>) -> Self {
+    /// `silent_zones` is awaited only once nothing has come.
+    pub(super) fn new(
+        client: &Client,
+        keyspace: Option<String>,
+        silent_zones: BoxFuture<'static, Vec<String>>,
+        until_idle: Option<Duration>,
+    ) -> Self {
         let (client, until_idle) = (client.clone(), until_idle.unwrap_or(Duration::MAX));
-        Self { client, zones, until_idle, ctrl_c: Box::pin(tokio::signal::ctrl_c()) }
+        let ctrl_c = Box::pin(tokio::signal::ctrl_c());
+        Self { client, keyspace, silent_zones, until_idle, ctrl_c }
     }
 
     /// Gives how many there were once all are printed, or `None` if the command should end.
@@ -35,7 +42,8 @@ impl Printer {
             let Ok(batch) = tokio::time::timeout(self.until_idle, next).await else {
                 // Only then does it mean that there is nothing.
                 self.client.until_served().await?;
-                check_zones(&self.client, &self.zones).await?;
+                let silent = self.silent_zones.as_mut().await;
+                check_zones(&self.client, self.keyspace.as_deref(), silent).await?;
                 return Ok(None);
             };
             let lines = Vec::from_iter(batch?.iter().map(|it| format!("{}\n", json::to_json(it))));
@@ -49,15 +57,23 @@ impl Printer {
     }
 }
 
-/// Fails unless some node of each of these zones answers.
-async fn check_zones(client: &Client, names: &[String]) -> Result<()> {
-    for zone in client.topology().zones.iter().filter(|it| names.contains(&it.name)) {
-        let nodes = zone.sites.iter().flat_map(|site| &site.nodes);
-        // A consumer's token need not be good for a status.
-        let answers = FuturesUnordered::from_iter(nodes.map(|node| client.status(node.id)))
-            .any(async |it| it.err().is_none_or(|it| it.reason() == Reason::Forbidden));
-        ensure!(answers.await, "no node of zone {} answers, so more may wait there", zone.name);
+/// Fails if something may wait in the `silent` zones. With no `keyspace` that is assumed.
+async fn check_zones(
+    client: &Client,
+    keyspace: Option<&str>,
+    mut silent: Vec<String>,
+) -> Result<()> {
+    let mut survived = 0;
+    if let Some(keyspace) = keyspace.filter(|_| !silent.is_empty()) {
+        let settings = client.keyspaces().await?.into_iter().find(|it| it.name == keyspace);
+        let Keyspace { zones: allowed, f_z, .. } = settings.unwrap_or_default();
+        let admin = Admin::new(client.clone(), Pace::default(), |_, _| {});
+        let given_up = admin.given_up_zones(keyspace).await?;
+        silent.retain(|it| (allowed.is_empty() || allowed.contains(it)) && !given_up.contains(it));
+        survived = f_z as usize;
     }
+    let zones = silent.join(" or ");
+    ensure!(silent.len() <= survived, "no node of zone {zones} answers, so more may wait there");
     Ok(())
 }
 

@@ -33,12 +33,13 @@ pub(crate) struct Args {
 impl Run for Args {
     async fn run(self, options: &Options, output: &mut Output) -> Result<bool> {
         let client = options.connect().await?;
-        let mut feed = client.feed(self.keyspace, self.group).zones(self.zones.clone());
+        let mut feed = client.feed(&self.keyspace, self.group).zones(self.zones.clone());
         if self.backlog {
             return show_backlogs(&feed.backlogs().await?, output).map(|()| true);
         }
         let print = async {
-            let mut printer = Printer::new(&client, self.zones, self.until_idle);
+            let whole = self.zones.is_empty().then_some(self.keyspace);
+            let mut printer = Printer::new(&client, whole, feed.silent_zones(), self.until_idle);
             let mut left = self.count.unwrap_or(usize::MAX);
             while left > 0
                 && let Some(count) = printer.print(feed.next()).await?

@@ -34,10 +34,11 @@ pub(crate) struct Args {
 impl Run for Args {
     async fn run(self, options: &Options, _: &mut Output) -> Result<bool> {
         let (client, mut left) = (options.connect().await?, self.count.unwrap_or(u32::MAX));
-        let timers = client.timers(self.keyspace, self.queue).zones(self.zones.clone());
+        let timers = client.timers(&self.keyspace, self.queue).zones(self.zones.clone());
         let mut timers = timers.lease(self.lease).limit(left.min(64));
         let print = async {
-            let mut printer = Printer::new(&client, self.zones, self.until_idle);
+            let whole = self.zones.is_empty().then_some(self.keyspace);
+            let mut printer = Printer::new(&client, whole, timers.silent_zones(), self.until_idle);
             while left > 0
                 && let Some(count) = printer.print(timers.next()).await?
             {

@@ -4,6 +4,7 @@ use std::path::{Path, PathBuf};
 
 use edgeward_backup::unix_ms;
 use edgeward_client::{Reason, RequestId, Transaction};
+use edgeward_link::{Cut, Rules};
 use rand::prelude::*;
 
 use super::issued::{HOUR, issue};
@@ -169,4 +170,34 @@ async fn an_erasure_names_a_fork_that_it_cannot_reach_and_does_not_succeed() {
     let said = String::from_utf8_lossy(&erased.stderr);
     assert!(!erased.status.success() && said.contains("the fork of local/ada on n"), "{erased:?}");
     assert_eq!(cluster.run("erase local/bob --no-backups")["erased"], 1);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_erasure_does_not_succeed_while_a_given_up_zone_that_is_cut_off_has_the_values() {
+    let cluster = TestCluster::running(3, &[]);
+    let (inside, zone) = (cluster.client_at("z2-s0").await, cluster.zone("z2"));
+    inside.partition("local", "ada").put("home", secret(1, 40)).await.unwrap();
+    let backup = cluster.back_up("local", "");
+    let game = issue(&inside, "local", HOUR).await;
+    let cuts = Cut::around_nodes(&zone, cluster.topology()).into();
+    cluster.set_rules(&Rules { cuts, ..Rules::harmless() }).unwrap();
+    zone.iter().for_each(|node| cluster.pause(*node).unwrap());
+    cluster.run(&format!("lost restore z2 --from {backup} --empty-if-missing --confirm z2"));
+    zone.iter().for_each(|node| cluster.resume(*node).unwrap());
+    let names = ["ada", str::from_utf8(game.name()).unwrap()];
+    let erase = |name| cluster.operator(&format!("erase local/{name} --no-backups")).output();
+    for name in names {
+        let erased = erase(name).unwrap();
+        let said = String::from_utf8_lossy(&erased.stderr);
+        let is_named = said.contains(&format!("the fork of local/{name} on n"));
+        assert!(!erased.status.success() && is_named, "{erased:?}");
+    }
+    assert_eq!(cluster.run("erase local/bob --no-backups")["erased"], 1);
+
+    cluster.set_rules(&Rules::harmless()).unwrap();
+    assert!(!erase("ada").unwrap().status.success(), "the zone has only just returned");
+    until("the erasure to succeed once the forks are released", || {
+        cluster.operator("forks release --to forks --accept-loss").output().unwrap();
+        names.iter().all(|name| erase(name).unwrap().status.success())
+    });
 }

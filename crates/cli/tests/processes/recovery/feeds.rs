@@ -6,7 +6,9 @@ use std::time::{Duration, Instant};
 use edgeward_client::api::feed_record::Event;
 use edgeward_client::api::{FeedRecord, FeedRequest, GetStatusRequest, call};
 use edgeward_client::{Client, Feed, Reason, RequestId};
-use edgeward_topology::NodeId;
+use edgeward_link::{Cut, Rules};
+use edgeward_local::loopback_addresses;
+use edgeward_topology::{NodeId, TopologyFile};
 use futures_util::future::try_join_all;
 use serde_json::Value as Json;
 
@@ -14,7 +16,8 @@ use super::in_place::give;
 use super::issued::{HOUR, issue};
 use super::printed;
 use super::whole::WHOLE;
-use crate::support::{PATIENCE, TestCluster, until};
+use crate::clients::until_well;
+use crate::support::{PATIENCE, ROUND_TRIP_MS, TestCluster, until};
 
 /// Each partition's records without repeats, which must be in order.
 #[derive(Debug, Default)]
@@ -399,6 +402,44 @@ async fn a_group_begins_only_once_a_frozen_node_leads_nothing() {
     let is_done = |it: &Told| names.iter().all(|name| !it.of(name).is_empty());
     let told = Told::default().by(&mut client.feed("local", "audit"), is_done).await;
     assert!(told.0.values().flatten().all(|it| it.version == 2 && !it.request_id.is_empty()));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_leaderless_partition_of_another_keyspace_holds_up_no_group() {
+    let file = TopologyFile::grid([1, 5, 1], |_, _| ROUND_TRIP_MS, loopback_addresses());
+    let cluster = TestCluster::create(TopologyFile { directory_partitions: 4, ..file }, &[]);
+    cluster.start_and_wait();
+    cluster.run("keyspace create sturdy --f-d 2");
+    let client = cluster.client().await;
+    client.partition("sturdy", "ada").put("gold", "1").await.unwrap();
+    let bob = client.partition("local", "bob");
+    bob.put("gold", "1").await.unwrap();
+    cluster.until_settled();
+    until_well(&cluster);
+    let listed = cluster.run("ls local");
+    let members = listed["entries"][0]["members"].as_array().unwrap().iter();
+    let members = Vec::from_iter(members.map(|it| NodeId(it["node"].as_u64().unwrap_or(0) as u16)));
+    let leader = NodeId(bob.locate().await.unwrap().leader as u16);
+    let followers = Vec::from_iter(members.into_iter().filter(|it| *it != leader));
+    [leader, followers[0]].into_iter().for_each(|node| cluster.kill(node).unwrap());
+    cluster.until_metric(followers[1], "partitions_leaderless", |count| count > 0.0);
+    cluster.run("keyspace alter sturdy --feed audit");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_node_that_hears_no_peer_holds_up_no_group_and_leaves_nothing_out_of_it() {
+    let (cluster, apart) = (TestCluster::running(1, &[]), NodeId(2));
+    let client = cluster.client_at("z0-s2").await;
+    let ada = client.partition("local", "ada");
+    ada.put("gold", "1").await.unwrap();
+    ada.move_to("z0-s2").await.unwrap();
+    let cuts = Cut::around_nodes(&[apart], cluster.topology()).into();
+    cluster.set_rules(&Rules { cuts, ..Rules::harmless() }).unwrap();
+    cluster.run("keyspace alter local --feed audit");
+    cluster.set_rules(&Rules::harmless()).unwrap();
+    ada.put("gold", "2").await.unwrap();
+    let told = Told::default().by(&mut client.feed("local", "audit"), |it| !it.0.is_empty()).await;
+    assert_eq!((told.events("ada"), told.of("ada")[0].version), (vec![Event::Change], 2));
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -1,5 +1,7 @@
 //! This node's view of itself, as the API gives it.
 
+use std::collections::BTreeMap;
+
 use edgeward_api::{self as api, GONE_BACK};
 use edgeward_node::{Phase, Standing, Stats, Totals};
 use time::OffsetDateTime;
@@ -109,6 +111,9 @@ fn stats(stats: &Stats, catalog: &edgeward_node::Catalog) -> api::Stats {
         Some(_) => catalog.label(it),
         None => edgeward_node::edition::full_name(it),
     };
+    let labelled = |counts: &BTreeMap<String, u64>| {
+        counts.iter().map(|(it, count)| (label(it), *count)).collect()
+    };
     mirror!(stats => Stats {
         leading, replicas, witnessing, tombstones, catalog_version, leading_system;
         live_intents: stats.live_intents.sum,
@@ -118,7 +123,8 @@ fn stats(stats: &Stats, catalog: &edgeward_node::Catalog) -> api::Stats {
         leaderless: stats.at_risk.leaderless,
         sharing_hosts: stats.at_risk.sharing_hosts,
         damaged: stats.at_risk.damaged,
-        forked: stats.at_risk.forked.iter().map(|(it, count)| (label(it), *count)).collect(),
+        forked: labelled(&stats.at_risk.forked),
+        leaderless_by_keyspace: labelled(&slack.leaderless_in),
         short_of_replicas: stats.at_risk.short_or_behind(),
         needed: slack.needed.iter().copied().map(number).collect(),
         counting: !slack.is_current,
