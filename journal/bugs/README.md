@@ -181,6 +181,7 @@ Writes that applied twice, and answers that were false.
 
 ## Access
 
+- [A player that hung up on a transaction read for free](a-transaction-that-read-for-free.md)
 - [`erase` succeeded beside a fork that kept the values](an-erasure-beside-a-fork.md)
 - [`erase` succeeded beside a given-up zone that had the values](an-erasure-beside-a-returning-zone.md)
 - [A deleted value outlasted every purge](deleted-values-under-a-patch.md)

@@ -361,29 +361,36 @@ impl Caller {
     }
 
     /// Passes one admitted request to the node. A stream must use this if it [`Admitted::issues`].
-    pub(super) async fn send(&self, admitted: &Admitted, request: Request) -> (Response, Trace) {
-        if let Some(allowance) = self.allowance().filter(|_| !admitted.changes_things()) {
-            // In a task of its own, since a player that hangs up must pay as well.
-            let (allowance, handle, client) =
-                (allowance.apart(), self.handle.clone(), self.client());
-            let reading = tokio::spawn(async move {
-                let answer = handle.call_traced(client, request).await;
-                player::charge_reading(&allowance, &answer.0);
-                answer
-            });
-            let lost = |_| (Response::of(Err(Failure::TimedOut)), Trace::default());
-            return reading.await.unwrap_or_else(lost);
+    pub(super) fn send(
+        &self,
+        admitted: &Admitted,
+        mut request: Request,
+    ) -> impl Future<Output = (Response, Trace)> + use<> {
+        let (handle, client, issued) =
+            (self.handle.clone(), self.client(), admitted.issued.clone());
+        async move {
+            let Some(issued) = issued else {
+                return handle.call_traced(client, request).await;
+            };
+            let ttl_ms = handle.catalog().result_ttl_ms(request.address.keyspace());
+            let timely_from_ms = handle.unix_ms().saturating_sub(ttl_ms);
+            let call = |it| handle.call_traced(client, it);
+            let answer = issuing::send(&mut request, timely_from_ms, call).await;
+            issued.get_or_init(|| request.address.name().clone());
+            answer
         }
-        let Some(issued) = &admitted.issued else {
-            return self.handle.call_traced(self.client(), request).await;
-        };
-        let mut request = request;
-        let ttl_ms = self.handle.catalog().result_ttl_ms(request.address.keyspace());
-        let timely_from_ms = self.handle.unix_ms().saturating_sub(ttl_ms);
-        let call = |it| self.handle.call_traced(self.client(), it);
-        let answer = issuing::send(&mut request, timely_from_ms, call).await;
-        issued.get_or_init(|| request.address.name().clone());
-        answer
+    }
+
+    /// Like [`Self::send`]. A player's request has a task of its own, since one that hangs up must pay as well.
+    async fn send_and_charge(&self, admitted: &Admitted, request: Request) -> (Response, Trace) {
+        let sending = self.send(admitted, request);
+        let Some(allowance) = self.allowance().map(Allowance::apart) else { return sending.await };
+        let charging = tokio::spawn(async move {
+            let answer = sending.await;
+            player::charge_reading(&allowance, &answer.0);
+            answer
+        });
+        charging.await.unwrap_or_else(|_| (Response::of(Err(Failure::TimedOut)), Trace::default()))
     }
 
     /// Responses that are finished together share one check of the `token`.
@@ -445,18 +452,11 @@ impl Caller {
                 feeds::response((admitted.group, *batch), (response.leader, most_bytes), may_read);
             return batch.map_or_else(reply::Response::Error, reply::Response::Feed);
         }
-        let mut reply = answers::reply(admitted.asked, response, &catalog.topology);
-        if let Some(name) = admitted.issued.as_ref().and_then(|it| it.get()) {
-            reply = issuing::reply(name, reply);
+        let reply = answers::reply(admitted.asked, response, &catalog.topology);
+        match admitted.issued.as_ref().and_then(|it| it.get()) {
+            Some(name) => issuing::reply(name, reply),
+            None => reply,
         }
-        match (self.allowance(), &reply) {
-            // These were charged for as they were read.
-            (None, _)
-            | (_, reply::Response::Get(_) | reply::Response::Scan(_) | reply::Response::Watch(_)) =>
-                {}
-            (Some(it), _) => it.charge_bytes(reply.encoded_len(), now_us()),
-        }
-        reply
     }
 
     /// A drop ends only once every ID that applied in its keyspace is past, and its end changes the catalog.
@@ -523,7 +523,7 @@ impl Caller {
         let (admitted, request) = self.denials.judge(timeout, admit).await?;
         // The client may hang up, which drops this future.
         let guard = scopeguard::guard(admitted, |admitted| self.forget(&admitted));
-        let (response, trace) = self.send(&guard, request).await;
+        let (response, trace) = self.send_and_charge(&guard, request).await;
         self.spans.get_or_init(|| trace.spans(arrived_us, now_us()));
         self.asked.get_or_init(|| guard.asked);
         let admitted = scopeguard::ScopeGuard::into_inner(guard);

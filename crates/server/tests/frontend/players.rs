@@ -296,18 +296,35 @@ async fn a_range_delete_cannot_reach_transfer_records() {
 
 #[tokio::test]
 async fn a_player_that_hangs_up_pays_for_what_was_read() {
+    hang_up_on("GET /v1/kv/local/p/map", String::new()).await;
+}
+
+#[tokio::test]
+async fn a_player_that_hangs_up_pays_for_what_its_transaction_or_trade_has_read() {
+    let part = |name| {
+        let actions =
+            json!([{ "get": { "key": "map" } }, { "put": { "key": "seen", "value": "1" } }]);
+        json!({ "keyspace": "local", "partition": name, "actions": actions })
+    };
+    hang_up_on("POST /v1/transact", part("p").to_string()).await;
+    hang_up_on("POST /v1/trade", json!({ "parts": [part("p"), part("q")] }).to_string()).await;
+}
+
+/// Has a player drop this request, which reads 900 KB, and expects it to be in debt for that.
+async fn hang_up_on(request: &str, body: String) {
     let server = Server::start().await;
     let rules = [
-        json!({ "access": "read", "keyspaces": ["local"], "partitions": ["p"], "key_prefixes": [""] }),
+        json!({ "access": "write", "keyspaces": ["local"], "partitions": ["p", "q"], "key_prefixes": [""] }),
     ];
     let eve = sign(&KEY, "eve", &json!({ "rules": rules, "rate": 2 }));
     server.client().await.partition("local", "p").put("map", vec![0; 900_000]).await.unwrap();
     server.stalled.send_replace(true);
     let mut pipe = server.pipe();
-    let get = format!(
-        "GET /v1/kv/local/p/map HTTP/1.1\r\nhost: node\r\nauthorization: Bearer {eve}\r\n\r\n"
+    let request = format!(
+        "{request} HTTP/1.1\r\nhost: node\r\nauthorization: Bearer {eve}\r\ncontent-length: {}\r\n\r\n{body}",
+        body.len()
     );
-    tokio::io::AsyncWriteExt::write_all(&mut pipe, get.as_bytes()).await.unwrap();
+    tokio::io::AsyncWriteExt::write_all(&mut pipe, request.as_bytes()).await.unwrap();
     server.until_submitted().await;
     // The node closes its side once it has dropped the request.
     tokio::io::AsyncWriteExt::shutdown(&mut pipe).await.unwrap();

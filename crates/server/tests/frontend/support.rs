@@ -292,6 +292,11 @@ impl StandIn {
         if !keyspace.starts_with('_') && !self.handle.catalog().keyspaces.contains_key(keyspace) {
             return Some(Err(Failure::NoSuchKeyspace(keyspace.into())));
         }
+        // A trade's answer has the form of a write's, so its first part stands for it.
+        if let Operation::Trade(trade) = &request.operation {
+            let operation = Operation::Write { id: trade.id, body: trade.parts[0].body.clone() };
+            return self.answer(&Request { operation, ..request.clone() });
+        }
         let state = self
             .states
             .entry(request.address.id())
