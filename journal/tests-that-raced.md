@@ -31,6 +31,8 @@ A second model checked that by reading, and accepted it. Each step must still en
 Two tests of exit codes made a closed pipe with `exec 3> >(true); wait $!`. Bash 5.2 can reap that child first, and its `wait` then gives 255: 23 times in 48,000 on a busy machine, and once in CI.
 They now close the reading end of a FIFO, which takes no child.
 
+`unread_small_replies_are_bounded…` took a watch's progress mark for a step with no change, whenever it had run for 5 s. It now passes over marks, within the same time.
+
 ## Wrong turns
 
 - We blamed the second row on the test's polling, which keeps the leader's state in memory. It failed again without the polling.

@@ -83,6 +83,15 @@ async fn so_are_replies_that_have_left_their_stream_and_wait_for_the_socket() {
     check_is_bounded(16, 1, 950_000).await;
 }
 
+/// How many changes come next. A watch also gives a progress mark with none, every few seconds.
+async fn next_changes(watch: &mut edgeward_client::Watch) -> usize {
+    loop {
+        if let count @ 1.. = watch.next().await.unwrap().changes.len() {
+            return count;
+        }
+    }
+}
+
 /// One connection is merely slow, with this many `streams` of `gets`. Eight have four times as many.
 async fn check_is_bounded(streams: usize, gets: usize, value_bytes: usize) {
     let server = Server::start().await;
@@ -99,8 +108,8 @@ async fn check_is_bounded(streams: usize, gets: usize, value_bytes: usize) {
             let requests = [vec![get(); gets], vec![done]].concat();
             unread.push(open(channel.clone(), &server.token, requests).await);
             // So all its gets have been answered, and a client that reads is still being served.
-            let done = tokio::time::timeout(PATIENCE, progress.next()).await.expect("it is served");
-            assert_eq!(done.unwrap().changes.len(), 1);
+            let done = tokio::time::timeout(PATIENCE, next_changes(&mut progress)).await;
+            assert_eq!(done.expect("it is served"), 1);
         }
     }
 
