@@ -217,6 +217,11 @@ impl Stretch {
         self.gap = Some((Version(0), self.gap.map_or(version.into(), |it| it.1)));
     }
 
+    /// Whether it ends with some of the keys.
+    pub fn has_page(&self) -> bool {
+        self.page.is_some()
+    }
+
     /// The keys that a consumer lacks who has its changes, and nothing else.
     pub fn owed_before_page(&self) -> Owed {
         self.page.as_ref().map_or(self.through.owed.clone(), |it| Owed::From(it.0.start.clone()))

@@ -21,9 +21,9 @@ const MOST_SHARES: usize = 256;
 /// What a record takes in the API beyond its stored size and its partition's name: above all, its IDs are text there.
 const RECORD_BYTES: usize = 64;
 
-pub(super) type Stretches = Vec<(PartitionId, Party, Stretch)>;
+type Stretches = Vec<(PartitionId, Party, Stretch)>;
 
-/// Invariant: each of a partition's stretches begins where the one before it ends.
+/// Invariant: each of a partition's stretches begins where the one before it ends, and no change follows a page.
 #[derive(Default)]
 pub(super) struct Draft {
     /// What was read for one poll may have been erased before the next came.
@@ -79,6 +79,12 @@ impl Draft {
     /// Where that one goes on.
     pub(super) fn short(&self, id: PartitionId) -> Option<Position> {
         self.short.iter().find(|it| it.0 == id).map(|it| it.1.clone())
+    }
+
+    /// Whether it has a page of the partition that is older than the end of this stretch.
+    pub(super) fn has_page_before(&self, id: PartitionId, next: &Stretch) -> bool {
+        let last = self.stretches.iter().rfind(|it| it.0 == id);
+        last.is_some_and(|(.., it)| it.has_page() && it.through.point < next.through.point)
     }
 
     /// The partition has no more that this batch could take.

@@ -152,8 +152,10 @@ impl Group {
         &mut self.predecessors
     }
 
-    pub(super) fn on_receipt(&mut self, (consumer, id): (u64, PartitionId), position: Position) {
-        self.acknowledge(id, self.latecomers.judge((consumer, id), position));
+    pub(super) fn on_receipt(&mut self, id: PartitionId, position: Position) {
+        if let Some(position) = self.latecomers.judge(id, position) {
+            self.acknowledge(id, position);
+        }
     }
 
     fn acknowledge(&mut self, id: PartitionId, position: Position) {
@@ -286,7 +288,6 @@ impl Group {
         let poll = self.polls.pop_front().expect("a draft is for the first poll");
         self.rests_until = if has_more { now } else { begun_at + PACE };
         let ids = stretches.iter().map(|(id, ..)| *id).collect();
-        self.latecomers.on_lent(poll.consumer, &stretches);
         self.loans.insert(poll.consumer, (now + poll.lease, ids));
         let batch = Batch { stretches, ..Batch::default() };
         self.answer(poll.key, batch, backlogs.bytes(feed), traffic, view);
@@ -360,11 +361,16 @@ impl Group {
             return Ok(());
         }
         match found {
+            Some((read, _)) if after.is_some() && self.draft.has_page_before(id, &read.1) => {
+                self.draft.end(id);
+            }
             Some((read, _)) if !read.1.is_empty() => {
+                let (reached, owed) = (read.1.through.point, read.1.owed_before_page());
                 let (size, last) =
                     (read.1.size(), backlogs.last(id).unwrap_or(read.1.through.point));
                 if self.draft.add((key, self.id), (id, last), read, view) {
                     backlogs.on_lent(id, size);
+                    self.latecomers.on_read(id, [reached, last], owed);
                     if let Some(since) = self.ready.remove(&id) {
                         self.lent.insert(id, Lent { since, read: (view.agreed_ms(), last) });
                     }

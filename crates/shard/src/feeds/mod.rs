@@ -115,7 +115,7 @@ impl Feeds {
         };
         for (id, position) in poll.receipt.0 {
             if self.backlogs.on_acknowledged((feed, id), position.point, view) {
-                group.on_receipt((poll.consumer, id), position);
+                group.on_receipt(id, position);
             }
         }
         let lease = ms(poll.lease_ms.into());

@@ -499,9 +499,19 @@ async fn a_lone_partition_that_is_behind_fills_its_batches() {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_late_receipt_cancels_no_keys_that_a_later_batch_still_owed() {
-    let cluster = TestCluster::running(1, &[]);
+    check_late_receipt(1, &[]).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_late_receipt_cancels_none_after_the_lead_has_left_and_returned() {
+    check_late_receipt(2, &["z1-s0", "z0-s0"]).await;
+}
+
+/// The partition goes to these sites before the receipt comes.
+async fn check_late_receipt(zones: usize, sites: &[&str]) {
+    let cluster = TestCluster::running(zones, &[]);
     cluster.run("keyspace alter local --feed index");
-    let client = cluster.client().await;
+    let client = cluster.client_at("z0-s0").await;
     let guild = client.partition("local", "guild");
     guild.put("sword", "1").await.unwrap();
     cluster.run("erase local/guild --no-backups");
@@ -513,6 +523,7 @@ async fn a_late_receipt_cancels_no_keys_that_a_later_batch_still_owed() {
     }
     let later = consumer().next().await.unwrap();
     assert_eq!(later.last().unwrap().event(), Event::Change);
+    sites.iter().for_each(|site| drop(cluster.run(&format!("move local/guild {site}"))));
     slow.ack();
     Told::default().by(&mut slow.lease(PATIENCE), |it| it.has_state("guild")).await;
 }
