@@ -7,15 +7,14 @@ use std::ops::Bound;
 use bytes::Bytes;
 use edgeward_paxos::Floor;
 use edgeward_store::Level;
-use edgeward_topology::{NodeId, Tolerance, Topology, TopologyFile, Zone, ZoneId};
-use serde::de::{DeserializeOwned, Error as _};
-use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use edgeward_topology::{NodeId, Tolerance, Topology, Zone, ZoneId};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
 
 use crate::edition::{
     Binding, Legacy, Refusal, Restore, Stage, full_name, number, public_name, stored_name,
 };
 use crate::feed::{Feed, Reach};
-use crate::stored::catalog::StoredCatalog;
 use crate::stored::{decode, encode};
 
 /// The keyspace of the root and directory partitions. Servers keep clients out of it.
@@ -35,6 +34,8 @@ const RETURNED: &str = "returned/";
 const NEVER_LEFT: &str = "never left";
 /// With a node's number after it, the extra which says that it was added, and has yet to run.
 const EXPECTED: &str = "expected/";
+/// With a node's number after it, the extra which says that it had forks when its drain last heard it.
+const FORKED: &str = "forked/";
 /// With a keyspace's name after it, the extra which says until when its new partitions keep their changes.
 const KEEP_CHANGES: &str = "keep-changes/";
 /// With a keyspace's name after it, the extra which says that it is being dropped.
@@ -230,6 +231,21 @@ impl Catalog {
         self.extras.remove(&format!("{EXPECTED}{}", node.0));
     }
 
+    /// Whether the node had forks when its drain last heard it. That is known from level 5 on.
+    pub fn had_forks(&self, node: NodeId) -> bool {
+        self.extras.contains_key(&format!("{FORKED}{}", node.0))
+    }
+
+    /// See [`Self::had_forks`].
+    pub fn note_forks(&mut self, node: NodeId, has_any: bool) {
+        let key = format!("{FORKED}{}", node.0);
+        if has_any && self.level >= Level::FIFTH {
+            self.extras.insert(key, Bytes::new());
+        } else {
+            self.extras.remove(&key);
+        }
+    }
+
     /// The longest that a backup may have changes kept by one request.
     pub const MAX_KEEP_MS: u32 = 600_000;
 
@@ -423,66 +439,6 @@ impl Catalog {
                 || tolerance == Tolerance::LOCAL && topology.zones().iter().any(has_nodes)
         };
         best_tolerance(self.highest_tolerance(), holds)
-    }
-
-    /// The value for [`CATALOG_KEY`].
-    pub fn encode(&self) -> Bytes {
-        let Self {
-            version,
-            layout_version,
-            level,
-            topology,
-            keyspaces,
-            extras,
-            fences,
-            refounded,
-            feeds,
-        } = self.clone();
-        let keyspace = |(name, Keyspace { tolerance, result_ttl_ms, zones })| {
-            (name, (tolerance, result_ttl_ms, zones))
-        };
-        let fence = |Fence { zone, keyspace, catalog_version, is_settled }| {
-            (zone, keyspace, catalog_version, is_settled)
-        };
-        encode(&StoredCatalog {
-            version,
-            layout_version,
-            hosts: topology.nodes().filter_map(|it| Some((it.id, it.host_name.clone()?))).collect(),
-            topology: TopologyFile::from(topology).into(),
-            keyspaces: keyspaces.into_iter().map(keyspace).collect(),
-            extras,
-            fences: fences.into_iter().map(fence).collect(),
-            refounded,
-            level,
-            feeds,
-        })
-    }
-
-    /// Reads what [`Self::encode`] wrote.
-    pub fn decode(bytes: &[u8]) -> Option<Self> {
-        let stored: StoredCatalog = decode(bytes).ok()?;
-        let mut file = TopologyFile::from(stored.topology);
-        file.nodes_mut().for_each(|node| node.host = stored.hosts.get(&node.id).cloned());
-        let keyspace = |(name, (tolerance, result_ttl_ms, zones))| {
-            (name, Keyspace { tolerance, result_ttl_ms, zones })
-        };
-        let fence = |(zone, keyspace, catalog_version, is_settled)| Fence {
-            zone,
-            keyspace,
-            catalog_version,
-            is_settled,
-        };
-        Some(Self {
-            version: stored.version,
-            layout_version: stored.layout_version,
-            level: stored.level,
-            topology: Topology::new(file).ok()?,
-            keyspaces: stored.keyspaces.into_iter().map(keyspace).collect(),
-            extras: stored.extras,
-            fences: stored.fences.into_iter().map(fence).collect(),
-            refounded: stored.refounded,
-            feeds: stored.feeds,
-        })
     }
 }
 
@@ -744,20 +700,6 @@ impl Catalog {
 
     fn set_extra(&mut self, kind: &str, name: &str, value: &impl Serialize) {
         self.extras.insert(format!("{kind}{name}"), encode(value));
-    }
-}
-
-/// Inside a message it is a string of bytes, so that it can gain fields at its end there too.
-impl Serialize for Catalog {
-    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        self.encode().serialize(serializer)
-    }
-}
-
-impl<'de> Deserialize<'de> for Catalog {
-    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        Self::decode(&Bytes::deserialize(deserializer)?)
-            .ok_or_else(|| D::Error::custom("the catalog cannot be read"))
     }
 }
 

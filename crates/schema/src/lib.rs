@@ -10,6 +10,7 @@
 
 pub mod birth_record;
 mod catalog;
+mod catalog_bytes;
 pub mod creation;
 mod descriptor;
 pub mod edition;

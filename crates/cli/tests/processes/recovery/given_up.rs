@@ -101,6 +101,29 @@ async fn a_zone_with_forks_is_not_removed_until_they_are_saved() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_zone_that_falls_silent_with_forks_is_removed_only_by_a_new_drain() {
+    let cluster = TestCluster::running(4, &[]);
+    let ((_, backup), zone) = (ahead_of_its_backup(&cluster).await, cluster.zone("z2"));
+    give_up(&cluster, "z2", &format!("--from {backup}"));
+    cluster.start_and_wait();
+    until_forked(&cluster, &zone);
+    cluster.run("cluster drain z2 --no-wait");
+    let until_refused_for = |cause: &str| {
+        until(cause, || {
+            let output = cluster.operator("cluster remove z2").output().unwrap();
+            assert!(!output.status.success(), "{output:?}");
+            String::from_utf8_lossy(&output.stderr).contains(cause)
+        });
+    };
+    until_refused_for("forks release");
+    zone.iter().for_each(|node| cluster.kill(*node).unwrap());
+    until_refused_for("when it last answered");
+    cluster.run("cluster undrain z2");
+    cluster.run_to_last("cluster drain z2");
+    cluster.run("cluster remove z2");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_match_that_no_other_zone_knew_of_is_kept() {
     let cluster = TestCluster::running(3, &[]);
     let game = issue(&cluster.client_at("z2-s0").await, "local", HOUR).await;

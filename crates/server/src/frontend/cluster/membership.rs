@@ -76,6 +76,9 @@ pub(super) async fn set_state(
         }
         check_promises(catalog, &new).map_err(|why| Error::new(Reason::UnsafeChange, why))?;
         catalog.topology = new;
+        if state != NodeState::Draining {
+            nodes.iter().for_each(|node| catalog.note_forks(*node, false));
+        }
         Ok(())
     };
     Ok(file(&change_catalog(caller, deadline - Instant::now(), set).await?))
@@ -87,7 +90,7 @@ pub(super) async fn reliance(
     timeout: Duration,
     request: &api::GetRelianceRequest,
 ) -> Result<api::Reliance, Error> {
-    // It is asked every second while a drain is watched, and changes nothing, so it is not logged.
+    // It is asked every second while a drain is watched, and only notes what nodes say, so it is not logged.
     caller.check_keyspace(api::Access::Admin, None)?;
     let nodes = nodes(&request.nodes)?;
     let deadline = Instant::now() + timeout;

@@ -4,6 +4,7 @@ mod altering;
 mod catalog;
 mod directory_cursor;
 mod directory_reader;
+mod draining_forks;
 mod dropping;
 mod editions;
 mod erasing;
