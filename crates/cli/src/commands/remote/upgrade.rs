@@ -45,7 +45,12 @@ pub(super) async fn can_stop(
     let mut obstacles = obstacles(nodes, &statuses, topology);
     let has_sole_copies = |it: &NodeStatus| it.stats.as_ref().is_some_and(|it| it.sole_copies > 0);
     if statuses.iter().any(has_sole_copies) {
-        obstacles.extend(lack_heirs(nodes, &statuses, &client.editions().await?, topology));
+        obstacles.extend(lack_heirs(
+            (nodes, are_alone),
+            &statuses,
+            &client.editions().await?,
+            topology,
+        ));
     }
     obstacles.extend(need_to_stop_alone(nodes, &statuses).filter(|_| !are_alone));
     output.line(match &obstacles[..] {
@@ -146,8 +151,9 @@ fn obstacles_of_lone_members(nodes: &[NodeId], serving: &[&NodeStatus]) -> Vec<S
 }
 
 /// A sole copy can go only to an active node that stays, in a zone that its keyspace or its home allows.
+/// Unless these nodes stop alone, one host of each other zone may go at the same moment.
 fn lack_heirs(
-    nodes: &[NodeId],
+    (nodes, are_alone): (&[NodeId], bool),
     statuses: &[NodeStatus],
     keyspaces: &[Keyspace],
     topology: &Topology,
@@ -158,7 +164,15 @@ fn lack_heirs(
             && !(it.disk_stalled || it.disk_low || nodes.contains(&id(it)))
             && topology.is_active(id(it))
     };
-    let heirs = BTreeSet::from_iter(statuses.iter().filter(is_heir).map(|it| &it.zone));
+    let heirs = Vec::from_iter(statuses.iter().filter(is_heir));
+    let stays = |heir: &NodeStatus| {
+        let is_mate = |it: &NodeStatus| it.zone == heir.zone;
+        let is_on_other_host = |it| topology.host_of(id(it)) != topology.host_of(id(heir));
+        are_alone
+            || statuses.iter().any(|it| is_mate(it) && nodes.contains(&id(it)))
+            || heirs.iter().any(|it| is_mate(it) && is_on_other_host(*it))
+    };
+    let sure = BTreeSet::from_iter(heirs.iter().filter(|it| stays(it)).map(|it| &it.zone));
     // An empty list is of all zones, as for the cluster's own partitions.
     let mut places = vec![Vec::new()];
     for keyspace in keyspaces.iter().filter(|it| it.f_d == 0) {
@@ -166,15 +180,18 @@ fn lack_heirs(
         places.extend(keyspace.homes.iter().map(|it| vec![it.zone.clone()]));
     }
     let allows = |zones: &[String], zone: &String| zones.is_empty() || zones.contains(zone);
-    places.retain(|zones| !heirs.iter().any(|zone| allows(zones, zone)));
+    places.retain(|zones| !sure.iter().any(|zone| allows(zones, zone)));
     let obstacle = |it: &NodeStatus| {
         let count = it.stats.as_ref().map(|it| it.sole_copies).filter(|count| *count > 0)?;
-        places.iter().any(|zones| allows(zones, &it.zone)).then(|| {
-            format!(
-                "n{}: has the only copy of {count} partitions, and no other node can take them all.",
-                it.node
-            )
-        })
+        let mut its = places.iter().filter(|zones| allows(zones, &it.zone)).peekable();
+        its.peek()?;
+        let why = match its.all(|zones| heirs.iter().any(|heir| allows(zones, &heir.zone))) {
+            true => {
+                "their heirs may be stopping too. Stop one zone's host at a time, and say so with --alone"
+            }
+            false => "no other node can take them all",
+        };
+        Some(format!("n{}: has the only copy of {count} partitions, and {why}.", it.node))
     };
     statuses.iter().filter(|it| nodes.contains(&id(it))).filter_map(obstacle).collect()
 }
@@ -242,6 +259,14 @@ mod tests {
 
     /// Of two zones of two nodes, where n0 has sole copies.
     fn has_heirs(keyspace: &Keyspace, leaving: &[u16], draining: &[u16]) -> bool {
+        heirs_suffice(keyspace, (leaving, true), draining)
+    }
+
+    fn heirs_suffice(
+        keyspace: &Keyspace,
+        (leaving, alone): (&[u16], bool),
+        draining: &[u16],
+    ) -> bool {
         let ids = |all: &[u16]| Vec::from_iter(all.iter().copied().map(NodeId));
         let file = TopologyFile::grid([2, 2, 1], |_, _| 20, loopback_addresses());
         let topology = Topology::new(file).unwrap();
@@ -253,7 +278,8 @@ mod tests {
             stats: Some(Stats { sole_copies: (node == 0).into(), ..Stats::default() }),
             ..NodeStatus::default()
         }));
-        lack_heirs(&ids(leaving), &statuses, std::slice::from_ref(keyspace), &topology).is_empty()
+        lack_heirs((&ids(leaving), alone), &statuses, std::slice::from_ref(keyspace), &topology)
+            .is_empty()
     }
 
     #[test]
@@ -266,6 +292,15 @@ mod tests {
             assert!(!has_heirs(&bound, &[0, 1], &[]) && !has_heirs(&bound, &[0], &[1]));
         }
         assert!(has_heirs(&free, &[0, 1], &[2]) && !has_heirs(&free, &[0, 1], &[2, 3]));
+    }
+
+    #[test]
+    fn another_zones_only_host_is_an_heir_only_for_nodes_that_stop_alone() {
+        let free = Keyspace::default();
+        assert!(!heirs_suffice(&free, (&[0], false), &[1, 2]));
+        assert!(heirs_suffice(&free, (&[0], true), &[1, 2]));
+        assert!(heirs_suffice(&free, (&[0], false), &[1]));
+        assert!(heirs_suffice(&free, (&[0], false), &[2, 3]));
     }
 
     #[test]
