@@ -49,5 +49,7 @@ What checks and measurements found, each on the commit that it names.
 - [Figures of earlier commits](earlier-figures.md): what the benchmarks held before that.
 - [A disk and cores for each site](a-disk-for-each-site.md): `peak` and a zone's loss on twelve machines beside a bare write, and real power cuts.
 - [The gate for the whole fleet](the-gate-for-the-fleet.md): what machines with much steal do to a small cluster.
+- [Where the time goes](where-the-time-goes.md): the whole fleet beside a bare write, phase by phase and machine by machine.
+- [Pairs on twelve machines](pairs-on-twelve-machines.md): what the changes for speed gain with a machine for each site.
 - [The check of the promises on `23319d84`](the-check-of-23319d84.md), with feeds, rewinds, timers and the upgrade: nothing lost, one hang, and few seeds.
 - [The tests of the fixes after `bf22d2d2`](the-tests-of-the-fixes.md): what is open, what held, and what is not timed.
