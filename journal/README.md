@@ -110,6 +110,7 @@ Older entries use older words. [The usual names](usual-names.md) lists what each
 - [When the connections get a thread of their own](parting.md): the signal for that, and what `capacity` and `stadium` then do.
 - [A start on many cores](a-start-on-many-cores.md): a million replicas in half the time.
 - [Overload](overload.md): refusing early, and taking turns.
+- [A delay is no load](a-delay-is-no-load.md): a stream keeps a window for its rate while its node has CPU to spare.
 - [One flow control](flow-control.md): credit for each stream in place of that, and telling a stall from excess load.
 - [A hot partition's own limit](hot-partition.md): why its refusals were late, and the lock that stopped a Go client.
 - [Credit for each destination](credit-for-each-destination.md): calls for a dark zone or a dead leader hold up no others.

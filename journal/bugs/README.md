@@ -479,3 +479,4 @@ Checks that were wrong, too kind, or dependent on timing.
 - [Clients stayed at a site that could not serve them](a-site-without-its-uplink.md).
 - [`edgeward feed` and `edgeward timers` ended wrongly](how-a-consumer-command-ends.md).
 - [Players' watches stood still](watches-that-stood-still.md), and three smaller faults of the SDKs.
+- [The window turned a machine's pauses into failures](pauses-that-shut-the-window.md).

@@ -21,7 +21,7 @@ const HALF_LIFE_US: f32 = 60_000.0;
 /// bandwidth, whose backlog makes requests wait for admission.
 const MOST_FOR_DISK: Duration = Duration::from_millis(10);
 /// A disk that takes this long has stalled, and calls do better to wait where they can still go elsewhere.
-const STALLED: Duration = Duration::from_millis(250);
+pub(crate) const STALLED: Duration = Duration::from_millis(250);
 /// A follower whose disk is as slow answers within so many of this node's waits for a sync.
 const SYNCS_PER_COMMIT: u32 = 3;
 /// A sync ends in the turn after next at the earliest, so long turns would pass for a slow disk.
@@ -55,6 +55,11 @@ impl Delays {
 /// What a request of this size counts for: one, and one more for each 256 bytes.
 pub fn cost(bytes: usize) -> u32 {
     (1 + bytes / 256).try_into().unwrap_or(u32::MAX)
+}
+
+/// The delay that leaves a window of this size.
+pub(crate) fn delay_s_at(size: u32) -> f32 {
+    SIZE_TIMES_DELAY / size as f32
 }
 
 /// The total [`cost`] of the unanswered calls that one stream may have.

@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU32, AtomicU64};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
-use edgeward_flow::{Lateness, Window};
+use edgeward_flow::{Fullness, Lateness, Window};
 use edgeward_node::{
     Catalog, Client, Failure, Level, MoveRecord, Operation, Request, Response, Status,
 };
@@ -115,6 +115,7 @@ pub(crate) struct Shared {
     pub(crate) intermission: Intermission,
     window: AtomicU32,
     is_recovering: AtomicBool,
+    has_spare_time: AtomicBool,
     /// As of the node's last turn, and when its next is due.
     lateness: Mutex<(Lateness, u64)>,
     terms: Mutex<Option<Terms>>,
@@ -162,6 +163,7 @@ impl NodeHandle {
             intermission: Intermission::default(),
             window: AtomicU32::new(Window::default().size()),
             is_recovering: AtomicBool::new(false),
+            has_spare_time: AtomicBool::new(false),
             lateness: Mutex::new((Lateness::default(), u64::MAX)),
             terms: Mutex::default(),
             nearby,
@@ -349,6 +351,11 @@ impl NodeHandle {
         self.shared.is_recovering.load(Relaxed)
     }
 
+    /// Whether the node could serve more than it does, whatever its delay.
+    pub(crate) fn has_spare_time(&self) -> bool {
+        self.shared.has_spare_time.load(Relaxed)
+    }
+
     /// The nodes of its zone that the node has just found down.
     pub(crate) fn down_neighbours(&self, now_us: u64) -> Vec<u32> {
         self.shared.alarms.down(now_us)
@@ -501,6 +508,10 @@ impl NodePort {
     /// Tells connections to finish.
     pub(crate) fn stop_connections(&self) {
         self.shared.stopping.send_replace(true);
+    }
+
+    pub(crate) fn publish_fullness(&self, fullness: Fullness) {
+        self.shared.has_spare_time.store(fullness.has_spare_time(), Relaxed);
     }
 
     /// Tells streams how much unanswered work each may have, and whether a recovery is the reason.

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use edgeward_client::api::ReplyBatch;
-use edgeward_flow::Lateness;
+use edgeward_flow::{Fullness, Lateness};
 use edgeward_node::{self as node, Client, Frame, Node, Now, Settings, Ticket};
 use edgeward_topology::{NodeId, SiteId, Topology};
 
@@ -39,6 +39,7 @@ pub(super) struct Server {
     streams: BTreeMap<SiteId, Stream>,
     last_ticket: Ticket,
     lateness: Lateness,
+    fullness: (Fullness, Period),
     /// The earliest time for the next turn, and the time for which it is on the agenda.
     free_at: Micros,
     wake_at: Micros,
@@ -61,11 +62,32 @@ pub(super) struct Counts {
 /// What the driver measures, or learns from the node's status, once a second.
 #[derive(Default)]
 struct Report {
+    period: Period,
+    is_slow: bool,
+    write_backlog_bytes: usize,
+}
+
+/// The thread's work since some time.
+#[derive(Default)]
+struct Period {
     at: Micros,
     turns: u64,
     work: Micros,
-    is_slow: bool,
-    write_backlog_bytes: usize,
+}
+
+impl Period {
+    fn on_turn(&mut self, work: Micros) {
+        (self.turns, self.work) = (self.turns + 1, self.work + work);
+    }
+
+    /// Ends it if it has this length. As the server reckons it, an input has then waited for the chance of finding
+    /// the thread at work, times a turn.
+    fn take_busy(&mut self, length: Micros, now: Micros) -> Option<Duration> {
+        let next = Self { at: now, ..Self::default() };
+        let Self { at, turns, work } =
+            (now >= self.at + length).then(|| std::mem::replace(self, next))?;
+        Some(Duration::from_micros(work * work / (turns.max(1) * (now - at))))
+    }
 }
 
 /// The frames, and the results from the disk, that the thread has yet to read.
@@ -95,6 +117,7 @@ impl Server {
             streams: BTreeMap::new(),
             last_ticket: Ticket(0),
             lateness: Lateness::default(),
+            fullness: Default::default(),
             free_at: 0,
             wake_at: Micros::MAX,
             report: Report::default(),
@@ -176,7 +199,8 @@ impl Server {
         }
         self.start_disk_work(end, agenda);
 
-        (self.report.turns, self.report.work) = (self.report.turns + 1, self.report.work + work);
+        self.report.period.on_turn(work);
+        self.fullness.1.on_turn(work);
         (self.free_at, self.wake_at) = (end.max(start + NAP), Micros::MAX);
         let unread = self.streams.values().filter_map(Stream::readable_at);
         let unread = unread.chain((!self.inbox.inputs.is_empty()).then_some(start));
@@ -214,13 +238,13 @@ impl Server {
                 _ => {}
             }
         }
-        let Report { at, turns, work, is_slow, .. } = self.report;
-        if now >= at + SECOND {
-            // As the server reckons it: the chance of finding the thread at work, times a turn.
-            let busy = Duration::from_micros(work * work / (turns.max(1) * (now - at)));
+        if let Some(busy) = self.report.period.take_busy(SECOND, now) {
             self.node.handle_thread_use(node::ThreadUse::Busy(busy));
-            let write_backlog_bytes = self.node.status().stats.memory.write_backlog_bytes as usize;
-            self.report = Report { at: now, turns: 0, work: 0, is_slow, write_backlog_bytes };
+            self.report.write_backlog_bytes =
+                self.node.status().stats.memory.write_backlog_bytes as usize;
+        }
+        if let Some(busy) = self.fullness.1.take_busy(Fullness::PERIOD_US, now) {
+            self.fullness.0.on_period(busy);
         }
     }
 
@@ -239,7 +263,9 @@ impl Server {
         }
         let (avoid, slow, mut work) = (!self.node.takes_requests(), self.report.is_slow, 0);
         for (site, stream) in &mut self.streams {
-            if let Some(batch) = stream.take_batch(self.node.window(), self.lateness, now) {
+            if let Some(batch) =
+                stream.take_batch(self.node.window(), (self.fullness.0, self.lateness), now)
+            {
                 work += PACKET + REPLY * batch.replies.len() as u64;
                 let batch = ReplyBatch { avoid, slow, ..batch };
                 output.push(Event::Replies(*site, stream.link(), batch));

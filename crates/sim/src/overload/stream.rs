@@ -10,7 +10,7 @@ use edgeward_client::api::{
     reply,
 };
 use edgeward_client::dispatch::{FRAME_HEADER_BYTES, LinkId};
-use edgeward_flow::{Credit, Grant, Hold, Lateness};
+use edgeward_flow::{Credit, Fullness, Grant, Hold, Lateness};
 use edgeward_node::{Address, Answer, Failure, Fate, Operation, Request, Response, Ticket};
 use edgeward_store::{Action, Body, Read, RequestId};
 use edgeward_topology::NodeId;
@@ -131,14 +131,14 @@ impl Stream {
     pub(super) fn take_batch(
         &mut self,
         (window, is_recovering): (u32, bool),
-        lateness: Lateness,
+        (fullness, lateness): (Fullness, Lateness),
         now: Micros,
     ) -> Option<ReplyBatch> {
         if is_recovering {
             self.credit.on_recovering();
         }
-        let (window, min_time_ms) =
-            (self.credit.window(window, || lateness), self.credit.min_time_ms(lateness));
+        let window = self.credit.window(window, fullness.has_spare_time(), || lateness);
+        let min_time_ms = self.credit.min_time_ms(lateness);
         let (is_owed, pong) =
             (std::mem::take(&mut self.owes_batch), std::mem::take(&mut self.owes_pong));
         (is_owed || pong || !self.replies.is_empty() || self.credit.is_grant_due(window)).then(
