@@ -187,10 +187,13 @@ impl Marks {
         self.run.is_first && !self.keepers.is_empty() && self.standing != Standing::Old
     }
 
-    /// A keeper whose answer could still show a current disk to be old. It may have more of the last run, unless that is sealed.
+    /// A keeper whose answer could still show a current disk to be old.
     #[inline]
     pub fn unheard_keeper(&self) -> Option<NodeId> {
-        self.run.unheard.first().copied().filter(|_| !self.is_vouched_for && !self.run.is_sealed)
+        self.run.unheard.first().copied().filter(|_| {
+            !self.is_vouched_for
+                && self.history.may_have_lost_an_end(self.run.id, self.run.is_sealed)
+        })
     }
 
     /// Has the log listed up to `through` at once.
@@ -367,7 +370,7 @@ impl Marks {
         self.rests_until = Default::default();
         // This needs no quorum, since no later run can have made up for the loss.
         if !self.is_vouched_for
-            && mark.is_some_and(|mark| self.history.has_lost_end_of_last_run(mark, self.run.id))
+            && mark.is_some_and(|mark| self.history.has_lost_end_of(mark, self.run.id))
         {
             self.found_old(format!("it lacks what its keeper {} has on record", header.from.node));
         }
@@ -423,13 +426,20 @@ impl Marks {
             Claim::Unlogged if self.has_reason_to_claim() => {
                 let is_answered = self.keepers.iter().any(|it| it.answer.is_some());
                 let era = if is_answered { 0 } else { self.run.era };
-                let run = Mark { era, ..Mark::void(self.run.id) };
+                let has_lapsed = catalog.level >= Level::FIFTH && self.unheard_keeper().is_some();
+                let run = Mark { era, has_lapsed, ..Mark::void(self.run.id) };
                 self.history.note(run);
                 outputs.log(LogRecord::Mark(self.me, run));
                 self.run.claim = Claim::LoggedAt(Lsn(last.0 + 1));
             }
             Claim::LoggedAt(record) if record <= synced => self.run.claim = Claim::Synced,
             _ => {}
+        }
+        if self.standing == Standing::Current
+            && self.unheard_keeper().is_none()
+            && let Some(run) = self.history.confirm(self.run.id)
+        {
+            outputs.log(LogRecord::Mark(self.me, run));
         }
         self.log_judgement(self.present_judgement(peers), outputs);
         for at in 0..self.keepers.len() {

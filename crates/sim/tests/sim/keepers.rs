@@ -583,9 +583,19 @@ fn a_keeper_that_was_long_dead_and_answers_last_is_not_outvoted() -> Result<(), 
     Ok(())
 }
 
-/// Only that keeper heard of the last writes, and the disks pass by the others.
 #[test]
 fn a_zone_that_a_late_keeper_proves_old_does_not_heal_from_itself() -> Result<(), Violation> {
+    refuse_after_a_late_verdict(&[])
+}
+
+#[test]
+fn nor_does_it_after_its_nodes_have_restarted() -> Result<(), Violation> {
+    refuse_after_a_late_verdict(&[1, 2])?;
+    refuse_after_a_late_verdict(&[0, 1, 2, 0, 1, 2])
+}
+
+/// Only one keeper heard of the last writes, and the disks pass by the others. These nodes restart before it speaks.
+fn refuse_after_a_late_verdict(restarts: &[u16]) -> Result<(), Violation> {
     let mut plan = Plan::calm([3, 3, 1], &[Tolerance::LOCAL]);
     plan.settings.placement.follow = false;
     let (mut cluster, late) = (Cluster::start(plan)?, NodeId(8));
@@ -599,10 +609,14 @@ fn a_zone_that_a_late_keeper_proves_old_does_not_heal_from_itself() -> Result<()
     cluster.try_put(A, 0)?.expect("its zone is enough");
     cluster.wait(3000)?;
     cluster.inflict_for(Harm::PowerCut.on(home), 1500);
-    cluster.inflict_for(Harm::Pause.on(late), 8000);
+    cluster.inflict_for(Harm::Pause.on(late), 8000 + 3000 * restarts.len() as u64);
     backups.into_iter().for_each(|it| cluster.put_back_from(it));
     cluster.excuse_forks();
     cluster.wait(7000)?;
+    for node in restarts {
+        cluster.inflict_for(Harm::Kill.on(NodeId(*node)), 100);
+        cluster.wait(3000)?;
+    }
     assert_eq!(that_are(Standing::Current, &cluster) & home, home);
     cluster.wait(20_000)?;
     assert_eq!(cluster.old_nodes(), home);
