@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use edgeward_paxos::{Configuration, Member, Reach, Standing};
-use edgeward_schema::{Catalog, Facts, Health, Level, Load, Pauses, Position};
+use edgeward_schema::{Catalog, Facts, Health, Level, Load, NodeMask, Pauses, Position};
 use edgeward_storage::Lsn;
 use edgeward_topology::{NodeId, SiteId, Topology, ZoneId};
 
@@ -238,6 +238,13 @@ impl<'a> View<'a> {
     #[inline]
     pub fn is_up(self, member: Member) -> bool {
         self.reach(member) == Reach::Up
+    }
+
+    /// Whether a node, which may be this one, says that its disk has gone back and has yet to heal.
+    pub fn is_old(self, node: NodeId) -> bool {
+        let load = self.load(node);
+        load.creditors == NodeMask::ALL
+            && load.abstains_in.may_include_alone(self.peers().member(node))
     }
 
     /// Whether the member is up, and would vote in this group. One that has restarted does not while too

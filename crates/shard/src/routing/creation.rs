@@ -173,8 +173,9 @@ fn check_memory(
 /// `None` while the site's nodes may only seem to be down.
 fn leader_at(site: &str, placer: &Placer, view: View) -> Result<Option<NodeId>, Failure> {
     let site = view.topology().site_named(site).ok_or_else(|| Failure::NoSuchSite(site.into()))?.id;
+    let has_old_disk = || view.topology().site(site).nodes.iter().any(|it| view.is_old(*it));
     match placer.transferee_at(site) {
-        Err(Failure::NotPlaced(_)) if placer.has_slow_node(site) => {
+        Err(Failure::NotPlaced(_)) if placer.has_slow_node(site) || has_old_disk() => {
             placer.transferee_near(site).map(Some)
         }
         Err(Failure::NotPlaced(_)) if may_be_false_alarm(site, view) => Ok(None),

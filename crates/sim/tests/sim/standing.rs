@@ -331,6 +331,32 @@ fn an_old_disk_does_not_heal_before_every_neighbour_has_reported() -> Result<(),
     cluster.finish()
 }
 
+/// `B` has rebooted since a keeper died, so its word cannot clear `A`.
+#[test]
+fn an_old_disk_that_cannot_vote_is_given_nothing_to_lead() -> Result<(), Violation> {
+    let mut plan = Plan::calm([3, 3, 1], &[Tolerance::LOCAL; 2]);
+    plan.settings.placement.follow = false;
+    let mut cluster = Cluster::start(plan)?;
+    cluster.put(0)?;
+    cluster.move_to(0, C)?;
+    cluster.settle()?;
+    cluster.inflict(Harm::Kill.on(NodeId(8)));
+    cluster.inflict_for(Harm::PowerCut.on(B), 500);
+    cluster.wait(5000)?;
+    let backup = cluster.take_backup(A);
+    cluster.put(0)?;
+    cluster.wait(2000)?;
+    cluster.inflict_for(Harm::PowerCut.on(A), 500);
+    cluster.put_back_from(backup);
+    cluster.wait(10_000)?;
+    assert_eq!(cluster.old_nodes(), A.into());
+    assert!(cluster.try_put(A, 1)?.is_ok(), "a new name was refused");
+    cluster.heal();
+    cluster.await_catching_up()?;
+    cluster.move_to(1, A)?;
+    cluster.finish()
+}
+
 /// Only `A` and `B` have the write. With the last partition, only they have ever heard of it.
 #[test]
 fn one_old_disk_beside_a_lost_one_refuses_in_every_run() -> Result<(), Violation> {
