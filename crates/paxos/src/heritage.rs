@@ -5,7 +5,8 @@
 //! takes no part in that generation until an operator has released it.
 //!
 //! A group goes on from old disks only by an operator's word. **So the first election after a word is remembered however many
-//! follow.** Once there have been too many words for that, a replica from before the forgotten one is forked in doubt.
+//! follow.** Once there have been too many words for that, those after the first are forgotten, and a replica from among
+//! them is forked in doubt. One from before the first needs no other, since every later leader inherited all of that.
 
 use std::collections::BTreeSet;
 
@@ -17,7 +18,7 @@ use crate::{Ballot, Configuration, Digest, Log, Mistake, Slot, Value};
 
 /// A revived group may hold some elections, and outgrow the true log, before it meets a true copy.
 const MOST_ANCESTORS: usize = 4;
-/// The words whose elections are remembered beyond those.
+/// The last words whose elections are remembered beyond those. So is that of the first word.
 const MOST_WORDS: usize = 4;
 
 /// The slots with which the leader of `ballot` began.
@@ -144,10 +145,15 @@ impl Ancestry {
                 && bits(configuration) & !pair[1].passed != 0
                 && !Mistake::IGNORING_MISSED_FLOOR.into_iter().any(makes)
         };
+        // Its floor may be older than its commits.
+        let is_amid_forgotten_words = |pair: &[Ancestor]| {
+            pair[0].word() == Some(Word::FORGOTTEN)
+                && (pair[0].heritage.ballot..pair[1].heritage.ballot).contains(&log.chosen().by)
+        };
         let all = &self.0[forgotten..];
         !log.is_empty()
             && (all.iter().any(|it| it.heritage.is_refuted_by(log, makes))
-                || all.windows(2).any(has_missed_floor))
+                || all.windows(2).any(|it| has_missed_floor(it) || is_amid_forgotten_words(it)))
     }
 
     /// Whether a leader that proposed `values` after the prefix of its `log` would lack slots that its floor had.
@@ -162,12 +168,12 @@ impl Ancestry {
 
 /// Leaves the last few, and each word with the ancestor after it.
 fn trimmed(mut all: Vec<Ancestor>) -> ThinVec<Ancestor> {
-    let mut words = (0..all.len()).rev().filter(|at| all[*at].word().is_some());
-    if let Some(at) = words.nth(MOST_WORDS) {
-        // No configuration is known to have passed before this, so every earlier floor counts as missed.
-        let ballot = all[at + 1].heritage.ballot;
-        let origin = Ancestor::marker(Ballot::origin(ballot.generation), Some(Word::FORGOTTEN));
-        all.splice(..at + 2, [origin, Ancestor::marker(ballot, None)]);
+    let mut words = (0..all.len()).filter(|at| all[*at].word().is_some());
+    if let Some((first, at)) = words.next().zip(words.nth_back(MOST_WORDS)) {
+        // No configuration is known to have passed between these, so every floor there counts as missed.
+        let [from, to] = [first, at].map(|word| all[word + 1].heritage.ballot);
+        let gap = [Ancestor::marker(from, Some(Word::FORGOTTEN)), Ancestor::marker(to, None)];
+        all.splice(first + 2..at + 2, gap);
     }
     let mut plain = (0..all.len()).rev().filter(|at| all[*at].word().is_none());
     let recent = plain.nth(MOST_ANCESTORS - 1).unwrap_or(0);

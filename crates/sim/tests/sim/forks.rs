@@ -191,3 +191,45 @@ fn a_true_copy_is_kept_however_many_elections_follow_an_operators_word() -> Resu
     assert_eq!(forked(&cluster), last.into());
     Ok(())
 }
+
+/// No disk goes back. An operator vouches so many times before the third node dies, and then while it is dead.
+fn forks_after_true_words(before: usize, meanwhile: usize) -> Result<Nodes, Violation> {
+    let mut plan = Plan::calm([1, 3, 1], &[Tolerance::LOCAL]);
+    plan.settings.placement.follow = false;
+    let mut cluster = Cluster::start(plan)?;
+    cluster.put(0)?;
+    cluster.settle()?;
+    cluster.excuse_forks();
+    for turn in 0..before + meanwhile {
+        if turn == before {
+            cluster.inflict(Harm::Kill.on(NodeId(2)));
+        }
+        let node = NodeId(turn as u16 % 2);
+        cluster.move_to(0, node)?;
+        cluster.inflict_for(Harm::PowerCut.on(node), 100);
+        cluster.adopt(node);
+        cluster.wait(5000)?;
+        cluster.put(0)?;
+    }
+    cluster.heal();
+    cluster.wait(10_000)?;
+    Ok(forked(&cluster))
+}
+
+#[test]
+fn no_number_of_true_words_forks_a_copy_from_before_the_first() -> Result<(), Violation> {
+    for words in [5, 9] {
+        assert_eq!(forks_after_true_words(0, words)?, Nodes::default(), "{words}");
+    }
+    Ok(())
+}
+
+mod known_issues {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "it was forked in doubt")]
+    fn nor_a_copy_from_after_the_first() {
+        assert!(forks_after_true_words(2, 5).unwrap().is_empty(), "it was forked in doubt");
+    }
+}
