@@ -188,6 +188,8 @@ pub struct Slack {
     pub sole_copies: u64,
     /// About what their snapshots would take.
     pub sole_bytes: u64,
+    /// Their keyspaces' editions.
+    pub sole_editions: BTreeSet<String>,
     /// Whether any of its partitions has an election quorum that is up.
     pub has_quorum: bool,
     /// Whether it has peers on other hosts, and all of them are silent.

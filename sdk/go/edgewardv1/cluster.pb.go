@@ -2501,6 +2501,8 @@ type Stats struct {
 	SoleCopies uint64 `protobuf:"varint,28,opt,name=sole_copies,json=soleCopies,proto3" json:"sole_copies,omitempty"`
 	// About how many bytes those have.
 	SoleBytes uint64 `protobuf:"varint,29,opt,name=sole_bytes,json=soleBytes,proto3" json:"sole_bytes,omitempty"`
+	// The keyspaces of those. Earlier releases name none.
+	SoleKeyspaces []string `protobuf:"bytes,32,rep,name=sole_keyspaces,json=soleKeyspaces,proto3" json:"sole_keyspaces,omitempty"`
 	// For each keyspace, its replicas that hold confirmed writes which their partitions' leaders lack.
 	Forked map[string]uint64 `protobuf:"bytes,21,rep,name=forked,proto3" json:"forked,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// How much of its size limit the largest partition that it leads has used.
@@ -2677,6 +2679,13 @@ func (x *Stats) GetSoleBytes() uint64 {
 		return x.SoleBytes
 	}
 	return 0
+}
+
+func (x *Stats) GetSoleKeyspaces() []string {
+	if x != nil {
+		return x.SoleKeyspaces
+	}
+	return nil
 }
 
 func (x *Stats) GetForked() map[string]uint64 {
@@ -7789,7 +7798,7 @@ const file_edgeward_v1_cluster_proto_rawDesc = "" +
 	"PHASE_LEFT\x10\x04\x12\x13\n" +
 	"\x0fPHASE_UNTRUSTED\x10\x05\x12\x11\n" +
 	"\rPHASE_OPENING\x10\x06\x12\x13\n" +
-	"\x0fPHASE_UNFOUNDED\x10\a\"\xd7\a\n" +
+	"\x0fPHASE_UNFOUNDED\x10\a\"\xfe\a\n" +
 	"\x05Stats\x12\x18\n" +
 	"\aleading\x18\x01 \x01(\x04R\aleading\x12\x1a\n" +
 	"\breplicas\x18\x02 \x01(\x04R\breplicas\x12\x1e\n" +
@@ -7820,7 +7829,8 @@ const file_edgeward_v1_cluster_proto_rawDesc = "" +
 	"\vsole_copies\x18\x1c \x01(\x04R\n" +
 	"soleCopies\x12\x1d\n" +
 	"\n" +
-	"sole_bytes\x18\x1d \x01(\x04R\tsoleBytes\x126\n" +
+	"sole_bytes\x18\x1d \x01(\x04R\tsoleBytes\x12%\n" +
+	"\x0esole_keyspaces\x18  \x03(\tR\rsoleKeyspaces\x126\n" +
 	"\x06forked\x18\x15 \x03(\v2\x1e.edgeward.v1.Stats.ForkedEntryR\x06forked\x12'\n" +
 	"\x0ffullest_percent\x18\x1e \x01(\x04R\x0efullestPercent\x1aG\n" +
 	"\x19LeaderlessByKeyspaceEntry\x12\x10\n" +

@@ -150,7 +150,7 @@ fn obstacles_of_lone_members(nodes: &[NodeId], serving: &[&NodeStatus]) -> Vec<S
     obstacles
 }
 
-/// A sole copy can go only to an active node that stays, in a zone that its keyspace or its home allows.
+/// A sole copy can go only to an active node that stays and is in touch, in a zone that its keyspace or its home allows.
 /// Unless these nodes stop alone, one host of each other zone may go at the same moment.
 fn lack_heirs(
     (nodes, are_alone): (&[NodeId], bool),
@@ -159,10 +159,15 @@ fn lack_heirs(
     topology: &Topology,
 ) -> Vec<String> {
     let id = |it: &NodeStatus| NodeId(it.node as u16);
+    let leaving = || statuses.iter().filter(|it| nodes.contains(&id(it)));
+    let misses = |one: &NodeStatus, other: &NodeStatus| {
+        one.peers.iter().any(|it| it.node == other.node && !it.up)
+    };
     let is_heir = |it: &&NodeStatus| {
         (it.phase() == Phase::Serving && it.phase_detail != GONE_BACK)
             && !(it.disk_stalled || it.disk_low || nodes.contains(&id(it)))
             && topology.is_active(id(it))
+            && !leaving().any(|giver| misses(giver, it) || misses(it, giver))
     };
     let heirs = Vec::from_iter(statuses.iter().filter(is_heir));
     let stays = |heir: &NodeStatus| {
@@ -173,16 +178,18 @@ fn lack_heirs(
             || heirs.iter().any(|it| is_mate(it) && is_on_other_host(*it))
     };
     let sure = BTreeSet::from_iter(heirs.iter().filter(|it| stays(it)).map(|it| &it.zone));
-    // An empty list is of all zones, as for the cluster's own partitions.
-    let mut places = vec![Vec::new()];
-    for keyspace in keyspaces.iter().filter(|it| it.f_d == 0) {
-        places.extend((keyspace.f_z == 0).then(|| keyspace.zones.clone()));
-        places.extend(keyspace.homes.iter().map(|it| vec![it.zone.clone()]));
-    }
     let allows = |zones: &[String], zone: &String| zones.is_empty() || zones.contains(zone);
-    places.retain(|zones| !sure.iter().any(|zone| allows(zones, zone)));
     let obstacle = |it: &NodeStatus| {
-        let count = it.stats.as_ref().map(|it| it.sole_copies).filter(|count| *count > 0)?;
+        let stats = it.stats.as_ref().filter(|it| it.sole_copies > 0)?;
+        let (count, named) = (stats.sole_copies, &stats.sole_keyspaces);
+        // An empty list is of all zones, as for the cluster's own partitions. A home confines some of those too.
+        let mut places = vec![Vec::new()];
+        for keyspace in keyspaces.iter().filter(|it| it.f_d == 0) {
+            let may_be_here = named.is_empty() || named.contains(&keyspace.name);
+            places.extend((keyspace.f_z == 0 && may_be_here).then(|| keyspace.zones.clone()));
+            places.extend(keyspace.homes.iter().map(|it| vec![it.zone.clone()]));
+        }
+        places.retain(|zones| !sure.iter().any(|zone| allows(zones, zone)));
         let mut its = places.iter().filter(|zones| allows(zones, &it.zone)).peekable();
         its.peek()?;
         let why = match its.all(|zones| heirs.iter().any(|heir| allows(zones, &heir.zone))) {
@@ -193,13 +200,14 @@ fn lack_heirs(
         };
         Some(format!("n{}: has the only copy of {count} partitions, and {why}.", it.node))
     };
-    statuses.iter().filter(|it| nodes.contains(&id(it))).filter_map(obstacle).collect()
+    leaving().filter_map(obstacle).collect()
 }
 
 #[cfg(test)]
 mod tests {
     use edgeward_client::api::Stats;
     use edgeward_client::api::keyspace::Home;
+    use edgeward_client::api::node_status::Peer;
     use edgeward_local::loopback_addresses;
     use edgeward_topology::{NodeState, TopologyFile};
 
@@ -262,22 +270,28 @@ mod tests {
         heirs_suffice(keyspace, (leaving, true), draining)
     }
 
-    fn heirs_suffice(
+    fn heirs_suffice(keyspace: &Keyspace, leaving: (&[u16], bool), draining: &[u16]) -> bool {
+        heirs_suffice_once(keyspace, leaving, draining, |_| {})
+    }
+
+    fn heirs_suffice_once(
         keyspace: &Keyspace,
         (leaving, alone): (&[u16], bool),
         draining: &[u16],
+        change: impl Fn(&mut [NodeStatus]),
     ) -> bool {
         let ids = |all: &[u16]| Vec::from_iter(all.iter().copied().map(NodeId));
         let file = TopologyFile::grid([2, 2, 1], |_, _| 20, loopback_addresses());
         let topology = Topology::new(file).unwrap();
         let topology = topology.with_state(&ids(draining), NodeState::Draining).unwrap();
-        let statuses = Vec::from_iter((0..4).map(|node| NodeStatus {
+        let mut statuses = Vec::from_iter((0..4).map(|node| NodeStatus {
             node,
             zone: format!("z{}", node / 2),
             phase: Phase::Serving.into(),
             stats: Some(Stats { sole_copies: (node == 0).into(), ..Stats::default() }),
             ..NodeStatus::default()
         }));
+        change(&mut statuses);
         lack_heirs((&ids(leaving), alone), &statuses, std::slice::from_ref(keyspace), &topology)
             .is_empty()
     }
@@ -292,6 +306,27 @@ mod tests {
             assert!(!has_heirs(&bound, &[0, 1], &[]) && !has_heirs(&bound, &[0], &[1]));
         }
         assert!(has_heirs(&free, &[0, 1], &[2]) && !has_heirs(&free, &[0, 1], &[2, 3]));
+    }
+
+    #[test]
+    fn a_node_that_is_cut_off_from_the_leaving_one_is_no_heir() {
+        let confined = Keyspace { zones: vec!["z0".into()], ..Keyspace::default() };
+        for (at, node, up) in [(0, 1, false), (1, 0, false), (0, 1, true)] {
+            let hear = |all: &mut [NodeStatus]| all[at].peers.push(Peer { node, up });
+            assert_eq!(heirs_suffice_once(&confined, (&[0], true), &[], hear), up);
+        }
+    }
+
+    #[test]
+    fn a_keyspace_with_no_sole_copy_on_the_node_needs_no_heir() {
+        let confined =
+            Keyspace { name: "a".into(), zones: vec!["z0".into()], ..Keyspace::default() };
+        for held in ["a", "b"] {
+            let name = |all: &mut [NodeStatus]| {
+                all[0].stats.as_mut().unwrap().sole_keyspaces.push(held.into());
+            };
+            assert_eq!(heirs_suffice_once(&confined, (&[0], true), &[1], name), held == "b");
+        }
     }
 
     #[test]

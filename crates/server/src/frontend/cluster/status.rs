@@ -131,6 +131,7 @@ fn stats(stats: &Stats, catalog: &edgeward_node::Catalog) -> api::Stats {
         lone_mates: slack.lone_mates.iter().copied().map(number).collect(),
         sole_copies: slack.sole_copies,
         sole_bytes: slack.sole_bytes,
+        sole_keyspaces: slack.sole_editions.iter().map(|it| label(it)).collect(),
         stranded: stranded.collect()
     })
 }
