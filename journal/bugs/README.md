@@ -7,6 +7,10 @@ How each bug showed, what caused it, the fix, its test and its cost. [The design
 
 - [A keeper that had been dead was excused, and it alone knew](a-keeper-that-was-excused.md)
 - [Three disks that were proved old healed from each other](old-disks-that-healed-each-other.md)
+- [A restart let old disks heal from each other again](a-doubt-that-a-restart-ended.md)
+- [An old disk that could not vote was given new names to lead](an-old-disk-that-was-given-the-lead.md)
+- [Five true vouches forked every replica of a returning host](forks-after-true-words.md)
+- [`can-stop` misjudged the heirs of sole copies](heirs-that-were-misjudged.md)
 - [A node that was down during a restore dropped the only copy](a-copy-dropped-by-a-node-that-was-down.md)
 - [A kill made a false fork for good](a-fork-that-a-kill-made.md)
 - [After a drop, no fork could be saved](forks-that-a-drop-stranded.md)
