@@ -240,13 +240,6 @@ impl<'a> View<'a> {
         self.reach(member) == Reach::Up
     }
 
-    /// Whether a node, which may be this one, says that its disk has gone back and has yet to heal.
-    pub fn is_old(self, node: NodeId) -> bool {
-        let load = self.load(node);
-        load.creditors == NodeMask::ALL
-            && load.abstains_in.may_include_alone(self.peers().member(node))
-    }
-
     /// Whether the member is up, and would vote in this group. One that has restarted does not while too
     /// many of the others have yet to report to it.
     #[inline]
@@ -369,6 +362,12 @@ pub fn may_find_detours_late(view: View) -> bool {
     let mut relays =
         heard.map(|it| it.node).filter(|it| !view.peers().is_undecided(*it)).peekable();
     relays.peek().is_some() && relays.all(|it| view.is_short_of_cpu(it))
+}
+
+/// Whether a node, which may be this one, says that its disk has gone back and has yet to heal.
+pub fn has_old_disk(node: NodeId, view: View) -> bool {
+    let load = view.load(node);
+    load.creditors == NodeMask::ALL && load.abstains_in.may_include_alone(view.peers().member(node))
 }
 
 /// Whether a peer has shown a newer catalog than this node's, which may have a fence.

@@ -173,9 +173,11 @@ fn check_memory(
 /// `None` while the site's nodes may only seem to be down.
 fn leader_at(site: &str, placer: &Placer, view: View) -> Result<Option<NodeId>, Failure> {
     let site = view.topology().site_named(site).ok_or_else(|| Failure::NoSuchSite(site.into()))?.id;
-    let has_old_disk = || view.topology().site(site).nodes.iter().any(|it| view.is_old(*it));
+    let is_old = || {
+        view.topology().site(site).nodes.iter().any(|it| edgeward_cluster::has_old_disk(*it, view))
+    };
     match placer.transferee_at(site) {
-        Err(Failure::NotPlaced(_)) if placer.has_slow_node(site) || has_old_disk() => {
+        Err(Failure::NotPlaced(_)) if placer.has_slow_node(site) || is_old() => {
             placer.transferee_near(site).map(Some)
         }
         Err(Failure::NotPlaced(_)) if may_be_false_alarm(site, view) => Ok(None),
