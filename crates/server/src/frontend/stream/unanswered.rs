@@ -8,21 +8,19 @@ use std::time::Duration;
 
 use edgeward_flow::Hold;
 use edgeward_link::now_us;
-use rustc_hash::FxHashMap;
 use tokio::time::{Instant, Sleep, sleep};
 
+use super::numbered::Numbered;
 use crate::frontend::caller::Admitted;
 use crate::handle::RESPONSE_GRACE;
 
 /// The least time between two searches for calls that are overdue.
 const SEARCH_GAP_US: u64 = 50_000;
-const SPARE_CALLS: usize = 4;
 const NEVER: u64 = u64::MAX;
 
 pub(super) struct Unanswered {
     /// By the node's tag. A call that has timed out stays, since it holds its room in the node.
-    calls: FxHashMap<u64, Call>,
-    last_tag: u64,
+    calls: Numbered<Call>,
     /// A player that only watches has none.
     alarm: Option<Pin<Box<Sleep>>>,
     alarm_us: u64,
@@ -40,7 +38,7 @@ struct Call {
 
 impl Unanswered {
     pub(super) fn new() -> Self {
-        Self { calls: FxHashMap::default(), last_tag: 0, alarm: None, alarm_us: NEVER }
+        Self { calls: Numbered::new(), alarm: None, alarm_us: NEVER }
     }
 
     pub(super) fn is_empty(&self) -> bool {
@@ -59,20 +57,13 @@ impl Unanswered {
         if due_us < self.alarm_us {
             self.set_alarm(due_us);
         }
-        self.last_tag += 1;
-        let call = Call { tag: Some(tag), admitted, hold, due_us, traced_since_us };
-        self.calls.insert(self.last_tag, call);
-        self.last_tag
+        self.calls.insert(Call { tag: Some(tag), admitted, hold, due_us, traced_since_us })
     }
 
     /// Takes a call that the node has answered, with the client's tag if the client still waits,
     /// and its arrival if it is traced.
     pub(super) fn remove(&mut self, tag: u64) -> (Option<u64>, (Admitted, Hold), Option<u64>) {
-        let call = self.calls.remove(&tag).expect("the node answers a call once");
-        // Nobody is charged for the room of a burst, so it must not stay while a watch waits.
-        if self.calls.capacity() > 8 * (self.calls.len() + SPARE_CALLS) {
-            self.calls.shrink_to(self.calls.len() + SPARE_CALLS);
-        }
+        let call = self.calls.remove(tag).expect("the node answers a call once");
         (call.tag, (call.admitted, call.hold), call.traced_since_us)
     }
 
