@@ -42,6 +42,10 @@ impl Crew for Helpers {
         self.least_calls
     }
 
+    fn calls_per_stripe(&self) -> usize {
+        self.least_calls
+    }
+
     fn run(&self, jobs: Vec<Job>) {
         // Each thread takes the next job from one line. If they were dealt out, a late helper's would wait for it.
         let (count, line) = (jobs.len(), Mutex::new(jobs.into_iter()));

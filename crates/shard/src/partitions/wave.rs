@@ -47,6 +47,11 @@ pub trait Crew: Send + Sync {
     /// Fewer calls than this are not worth a wave, and are made on the node's thread.
     fn least_calls(&self) -> usize;
 
+    /// A small wave has a stripe for each so many calls, and so wakes no more threads than it can use.
+    fn calls_per_stripe(&self) -> usize {
+        1
+    }
+
     /// Does all the jobs, in any order and on any threads.
     fn run(&self, jobs: Vec<Job<'_>>);
 }
@@ -192,6 +197,8 @@ fn fork(
         .min(budget.unapplied_slots().saturating_sub(usage.unapplied_bytes()))
         .min(shard.free_result_bytes());
     let reads = view.settings().limits.page_reads.saturating_sub(disk.engine().page_reads().len());
+    let weight = turns.len() * if let Work::Save = work { CALLS_PER_SAVE } else { 1 };
+    let stripes = weight.div_ceil(crew.calls_per_stripe()).clamp(1, STRIPES);
     let share = Share::new(bytes / STRIPES, reads.div_ceil(STRIPES));
     let shared = &Shared::new(calls, requests, &shard, share, view);
 
@@ -202,8 +209,8 @@ fn fork(
     let (mut lists, mut entries, mut left) = (&lists[..], &mut entries[..], turns.len());
     let (mut results, disk, outbox) = ([const { None }; STRIPES], &*disk, &*outbox);
     let mut jobs: Vec<Job> = Vec::with_capacity(STRIPES);
-    for (at, result) in results.iter_mut().enumerate() {
-        let (wanted, mut count, mut taken) = (left.div_ceil(STRIPES - at), 0, 0);
+    for (at, result) in results[..stripes].iter_mut().enumerate() {
+        let (wanted, mut count, mut taken) = (left.div_ceil(stripes - at), 0, 0);
         while taken < wanted {
             (count, taken) = (count + 1, taken + lists[count].len());
         }
