@@ -19,4 +19,4 @@
 
 **Cost.** Beside a node that has just failed, the command takes 7 to 10 s. A forwarded write is longer by its subject and 16 bytes.
 
-**What is left.** By reading: the thawed node may still put a write in its own log, which nobody accepts. If its successor then dies before the partition has changed at all, an election can keep that entry, which has no terms.
+The thawed node could still [leave a write in its own log](a-write-that-a-later-election-kept.md).

@@ -156,6 +156,11 @@ impl Ancestry {
                 || all.windows(2).any(|it| has_missed_floor(it) || is_amid_forgotten_words(it)))
     }
 
+    /// The last slot that the leader of its `floor` inherited, if that is known. No lower ballot commits a later one.
+    pub(crate) fn inherited(&self, floor: Ballot) -> Option<Slot> {
+        self.0.last().map(|it| it.heritage).filter(|it| it.ballot == floor).map(|it| it.through)
+    }
+
     /// Whether a leader that proposed `values` after the prefix of its `log` would lack slots that its floor had.
     pub(crate) fn would_be_lost(&self, log: &Log, values: &[Value]) -> bool {
         let own = self.0.last().map(|it| it.heritage);
