@@ -15,4 +15,13 @@ The simulator's operator now tells the survivors that their copies are saved, as
 
 **Cost.** Such a node has forks to release. A partition that is restored onto a majority of them has no leader until then.
 
-**What is left.** A node outside the lost zone that stays down until the restored partition has been deleted, and has retired, hears only of an ordinary end.
+## After the restored partition has retired
+
+A node that stayed down until the restored partition had been deleted heard only of an ordinary end, and dropped its copy. That was known by reading, and the simulator showed it.
+
+A write-off takes two generations, and makes the name's versions leap to the time in microseconds. Every later floor still shows both, so a copy that meets such a floor is kept.
+To name the loss in every later tombstone would have needed a level, and an older directory would have left it out.
+
+**Test.** `it_keeps_that_copy_even_if_the_restored_partition_has_retired_since`.
+
+**Cost.** A false fork, if a name was deleted twice while the node was down, and was restored from a backup with such versions in between.

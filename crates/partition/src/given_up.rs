@@ -11,6 +11,7 @@
 
 use edgeward_cluster::{Event, View, may_lack_catalog, timeouts};
 use edgeward_paxos::{Floor, Intents, Message, Slot};
+use edgeward_schema::creation::may_span_loss;
 use edgeward_schema::issued::is_registry;
 use edgeward_schema::{Descriptor, Note, SYSTEM_KEYSPACE, SnapshotStep};
 use edgeward_store::{Command, Stage};
@@ -41,7 +42,7 @@ pub(crate) fn ending<'a>(input: &'a Input, core: &Core) -> Option<&'a Floor> {
 #[cold]
 pub(crate) fn on_ending(floor: &Floor, role: &mut Role, core: &mut Core, env: &mut Env) {
     let view = env.view();
-    let was_lost = Descriptor::of(floor).lost_with.is_some();
+    let was_lost = follows_write_off(floor, core.intents().floor());
     let is_in_question = was_lost || may_lack_catalog(view) || fence(core, view).is_some();
     let is_settled = core.replica().acceptor().is_forked() || core.content().has(Mark::Salvaged);
     if !is_in_question || is_settled || !is_clients(core) {
@@ -60,6 +61,14 @@ pub(crate) fn on_ending(floor: &Floor, role: &mut Role, core: &mut Core, env: &m
     }
     role.on_intents(&Intents::new(floor.clone()), core, env);
     carry_out(verdict, role, core, env);
+}
+
+/// Only the tombstone of a write-off and the generation after that name the loss. Later ones still have its leap in their versions.
+fn follows_write_off(floor: &Floor, own: &Floor) -> bool {
+    let (later, first) = (Descriptor::of(floor), Descriptor::of(own).version);
+    later.lost_with.is_some()
+        || floor.ballot.generation - own.ballot.generation > 2
+            && may_span_loss(first, later.version)
 }
 
 /// Must come before the replay is finished, which would drop a copy that has yet to be judged.

@@ -455,6 +455,12 @@ pub fn version_after_loss(unix_ms: u64) -> Version {
     Version(unix_ms.saturating_mul(1000))
 }
 
+/// Whether a name that once began at `first` may have come to `later` by [`version_after_loss`]. No cluster is from
+/// before 2004, and none loses a name twice in a second.
+pub fn may_span_loss(first: Version, later: Version) -> bool {
+    later >= version_after_loss(1 << 40) && later.0 >= first.0 + version_after_loss(1000).0
+}
+
 /// Where generations begin when nobody knows the last that a name had. They are counted in seconds
 /// from then on, and no name has one a second.
 pub fn generation_after_loss(unix_ms: u64) -> u32 {

@@ -317,23 +317,42 @@ fn nor_does_a_handoff_with_intents_in_two_other_zones() -> Result<(), Violation>
 
 #[test]
 fn a_node_that_was_down_when_another_zone_was_given_up_keeps_its_copy() -> Result<(), Violation> {
+    keeps_its_copy_although((40_000, None), |_| Ok(()))
+}
+
+#[test]
+fn it_keeps_that_copy_even_if_the_restored_partition_has_retired_since() -> Result<(), Violation> {
+    keeps_its_copy_although((120_000, Some(2000)), |cluster| {
+        cluster.put(0)?;
+        cluster.delete(0)?;
+        cluster.wait_until(|it| it.holders(0) == Nodes::default())
+    })
+}
+
+/// A node is down while its partition moves to a zone that is given up, and while `then` is done.
+fn keeps_its_copy_although(
+    (away_ms, result_ttl_ms): (u64, Option<u64>),
+    then: impl FnOnce(&mut Cluster) -> Result<(), Violation>,
+) -> Result<(), Violation> {
     let mut plan = Plan::calm([3, 3, 1], &[Tolerance::LOCAL]);
     plan.settings.placement.follow = false;
+    plan.result_ttl_ms = result_ttl_ms.unwrap_or(plan.result_ttl_ms);
     let (mut cluster, away) = (Cluster::start(plan)?, NodeId(3));
     let inside = cluster.zone(ZoneId(0));
     cluster.put(0)?;
     cluster.move_to(0, NodeId(4))?;
     cluster.put(0)?;
     cluster.settle()?;
-    cluster.inflict_for(Harm::Kill.on(away), 40_000);
+    cluster.inflict_for(Harm::Kill.on(away), away_ms);
     cluster.wait(3000)?;
     cluster.move_to(0, first(inside))?;
     cluster.wait(3000)?;
     cluster.inflict(Harm::Kill.on(inside));
     cluster.wait(3000)?;
     assert_eq!(cluster.give_up_first_zone_for(cluster.zone(ZoneId(2)), false, |_| Ok(()))?, 1);
+    then(&mut cluster)?;
     assert!(cluster.node(away).is_none());
-    cluster.wait(60_000)?;
+    cluster.wait(away_ms + 20_000)?;
     assert!(cluster.replica(away, 0).expect("it runs").acceptor().has_outlived_its_generation());
     cluster.heal();
     cluster.finish()
