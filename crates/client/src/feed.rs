@@ -9,7 +9,7 @@ use edgeward_api::call::Request;
 use edgeward_api::{
     Error, Fate, FeedRecord, FeedRequest, FeedResponse, Reason, Timer, Topology, random_number,
 };
-use futures_util::future::{BoxFuture, join_all};
+use futures_util::future::{BoxFuture, TryFutureExt, join_all};
 use futures_util::stream::{FuturesUnordered, StreamExt};
 use http::HeaderValue;
 use tokio::time::{Instant, timeout_at};
@@ -98,10 +98,10 @@ impl Timers {
         Ok(self.0.take().await?.timers)
     }
 
-    /// As [`Feed::silent_zones`].
+    /// As [`Feed::silent_nodes`].
     #[doc(hidden)]
-    pub fn silent_zones(&self) -> BoxFuture<'static, Vec<String>> {
-        self.0.silent_zones()
+    pub fn silent_nodes(&self) -> BoxFuture<'static, Vec<u32>> {
+        self.0.silent_nodes()
     }
 
     /// Gives back the timers that [`Self::next`] has yet to return. The others keep their leases.
@@ -189,34 +189,22 @@ impl Feed {
 
     /// Asks each node how far behind the group is there. It takes no records.
     pub async fn backlogs(&self) -> Result<Vec<(u32, FeedResponse)>, Error> {
-        let ask = async |node| Ok((node, probe(&self.client, &self.request, node).await?));
+        let ask = |node| self.probe(node).map_ok(move |it| (node, it));
         join_all(self.nodes(&self.client.topology()).map(ask)).await.into_iter().collect()
     }
 
-    /// Those of its zones of which no node answers. It asks nothing until it is awaited.
+    /// Those of its nodes that do not answer. It asks nothing until it is awaited.
     #[doc(hidden)]
-    pub fn silent_zones(&self) -> BoxFuture<'static, Vec<String>> {
-        let (client, request, named) =
-            (self.client.clone(), self.request.clone(), self.zones.clone());
+    pub fn silent_nodes(&self) -> BoxFuture<'static, Vec<u32>> {
+        let (client, request) = (self.client.clone(), self.request.clone());
+        let twin = Self { request, ..client.feed("", "").zones(self.zones.clone()) };
         Box::pin(async move {
-            let topology = client.topology();
-            let zones =
-                topology.zones.iter().filter(|it| named.is_empty() || named.contains(&it.name));
-            let mut asking = Vec::new();
-            for zone in zones {
-                let nodes = zone.sites.iter().flat_map(|it| &it.nodes);
-                let mut answers =
-                    FuturesUnordered::from_iter(nodes.map(|it| probe(&client, &request, it.id)));
-                asking.extend((!answers.is_empty()).then_some(async move {
-                    while let Some(answer) = answers.next().await {
-                        if answer.is_ok_and(|it| it.waiting_partitions.is_some()) {
-                            return None;
-                        }
-                    }
-                    Some(zone.name.clone())
-                }));
-            }
-            join_all(asking).await.into_iter().flatten().collect()
+            let nodes = Vec::from_iter(twin.nodes(&client.topology()));
+            let answers = join_all(Vec::from_iter(nodes.iter().map(|it| twin.probe(*it))));
+            let all = nodes.into_iter().zip(answers.await);
+            all.filter(|it| !it.1.as_ref().is_ok_and(|it| it.waiting_partitions.is_some()))
+                .map(|it| it.0)
+                .collect()
         })
     }
 
@@ -291,20 +279,16 @@ impl Feed {
         });
     }
 
+    /// A poll that takes nothing.
+    fn probe(&self, node: u32) -> <Operation<FeedResponse> as IntoFuture>::IntoFuture {
+        let (consumer, lease_ms) = (random_number(), Some(0));
+        let request = FeedRequest { node, consumer, lease_ms, ..self.request.clone() };
+        Operation::new(&self.client, Request::Feed(request)).into_future()
+    }
+
     fn step(&self, node: u32, lease_ms: Option<u32>) -> Operation<FeedResponse> {
         let receipt = self.receipts[&node].clone();
         let request = FeedRequest { node, receipt, lease_ms, ..self.request.clone() };
         Operation::new(&self.client, Request::Feed(request))
     }
-}
-
-/// A poll that takes nothing.
-fn probe(
-    client: &Client,
-    like: &FeedRequest,
-    node: u32,
-) -> <Operation<FeedResponse> as IntoFuture>::IntoFuture {
-    let request =
-        FeedRequest { node, consumer: random_number(), lease_ms: Some(0), ..like.clone() };
-    Operation::new(client, Request::Feed(request)).into_future()
 }

@@ -85,9 +85,11 @@ fn with_no_zone_named_a_dead_one_counts_only_if_something_may_wait_there() {
         })
     };
     end("local", 0);
-    cluster.zone("z2").into_iter().for_each(|it| cluster.kill(it).unwrap());
-    for said in end("local", 1) {
-        assert!(said.contains("no node of zone z2 answers"), "{said}");
+    for (node, code) in cluster.zone("z2").into_iter().zip([0, 1, 1]) {
+        cluster.kill(node).unwrap();
+        for said in end("local", code) {
+            assert_eq!(said.contains("no node of zone z2 answers"), code == 1, "{said}");
+        }
     }
     end("near", 0);
     end("regional", 0);

@@ -1,10 +1,12 @@
 //! Prints a feed's records or a queue's timers, until Ctrl-C or until none come.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use edgeward_backup::{Admin, Pace};
+use edgeward_client::api::topology::Zone;
 use edgeward_client::api::{Keyspace, json};
 use edgeward_client::{BoxFuture, Client, Error};
 use tokio::sync::oneshot;
@@ -13,24 +15,25 @@ use super::output::Output;
 
 pub(super) struct Printer {
     client: Client,
-    /// Only if no zone was named, so that it also takes what other zones lead in place of a dead one.
-    keyspace: Option<String>,
-    silent_zones: BoxFuture<'static, Vec<String>>,
+    keyspace: String,
+    /// Whether zones were named, so that it may not get what others lead in place of a dead one.
+    is_partial: bool,
+    silent_nodes: BoxFuture<'static, Vec<u32>>,
     until_idle: Duration,
     ctrl_c: BoxFuture<'static, io::Result<()>>,
 }
 
 impl Printer {
-    /// `silent_zones` is awaited only once nothing has come.
+    /// `silent_nodes` is awaited only once nothing has come.
     pub(super) fn new(
         client: &Client,
-        keyspace: Option<String>,
-        silent_zones: BoxFuture<'static, Vec<String>>,
+        (keyspace, zones): (String, &[String]),
+        silent_nodes: BoxFuture<'static, Vec<u32>>,
         until_idle: Option<Duration>,
     ) -> Self {
         let (client, until_idle) = (client.clone(), until_idle.unwrap_or(Duration::MAX));
         let ctrl_c = Box::pin(tokio::signal::ctrl_c());
-        Self { client, keyspace, silent_zones, until_idle, ctrl_c }
+        Self { client, keyspace, is_partial: !zones.is_empty(), silent_nodes, until_idle, ctrl_c }
     }
 
     /// Gives how many there were once all are printed, or `None` if the command should end.
@@ -42,8 +45,8 @@ impl Printer {
             let Ok(batch) = tokio::time::timeout(self.until_idle, next).await else {
                 // Only then does it mean that there is nothing.
                 self.client.until_served().await?;
-                let silent = self.silent_zones.as_mut().await;
-                check_zones(&self.client, self.keyspace.as_deref(), silent).await?;
+                let silent = self.silent_nodes.as_mut().await;
+                check_zones(&self.client, (&self.keyspace, self.is_partial), &silent).await?;
                 return Ok(None);
             };
             let lines = Vec::from_iter(batch?.iter().map(|it| format!("{}\n", json::to_json(it))));
@@ -57,24 +60,41 @@ impl Printer {
     }
 }
 
-/// Fails if something may wait in the `silent` zones. With no `keyspace` that is assumed.
+/// Fails if more is `silent` than the keyspace survives, in the zones where it may have partitions.
 async fn check_zones(
     client: &Client,
-    keyspace: Option<&str>,
-    mut silent: Vec<String>,
+    (keyspace, is_partial): (&str, bool),
+    silent: &[u32],
 ) -> Result<()> {
-    let mut survived = 0;
-    if let Some(keyspace) = keyspace.filter(|_| !silent.is_empty()) {
-        let settings = client.keyspaces().await?.into_iter().find(|it| it.name == keyspace);
-        let Keyspace { zones: allowed, f_z, .. } = settings.unwrap_or_default();
-        let admin = Admin::new(client.clone(), Pace::default(), |_, _| {});
-        let given_up = admin.given_up_zones(keyspace).await?;
-        silent.retain(|it| (allowed.is_empty() || allowed.contains(it)) && !given_up.contains(it));
-        survived = f_z as usize;
+    if silent.is_empty() {
+        return Ok(());
     }
-    let zones = silent.join(" or ");
-    ensure!(silent.len() <= survived, "no node of zone {zones} answers, so more may wait there");
+    let settings = client.keyspaces().await?.into_iter().find(|it| it.name == keyspace);
+    let Keyspace { zones: allowed, f_d, f_z, .. } = settings.unwrap_or_default();
+    let admin = Admin::new(client.clone(), Pace::default(), |_, _| {});
+    let (given_up, topology) = (admin.given_up_zones(keyspace).await?, client.topology());
+    let zones = topology.zones.iter().filter(|it| has_failed(it, silent, f_d)).map(|it| &it.name);
+    let zones =
+        zones.filter(|it| (allowed.is_empty() || allowed.contains(it)) && !given_up.contains(it));
+    let zones = Vec::from_iter(zones.map(String::as_str));
+    ensure!(
+        zones.len() <= if is_partial { 0 } else { f_z as usize },
+        "no node of zone {} answers, or too few do, so more may wait there",
+        zones.join(" or ")
+    );
     Ok(())
+}
+
+/// Whether the `silent` nodes may be all of the zone, or most of some group in it.
+fn has_failed(zone: &Zone, silent: &[u32], f_d: u32) -> bool {
+    let nodes = || zone.sites.iter().flat_map(|site| site.nodes.iter().map(move |it| (site, it)));
+    // Nodes of one site whose hosts are not known hold no majority of a group, if the zone has sites enough.
+    let hosts =
+        BTreeSet::from_iter(nodes().filter(|(_, it)| silent.contains(&it.id)).map(|(site, it)| {
+            (&site.name, &it.host, (it.host.is_empty() && zone.assumes_hosts).then_some(it.id))
+        }));
+    hosts.len() > f_d as usize
+        || !hosts.is_empty() && nodes().all(|(_, it)| silent.contains(&it.id))
 }
 
 /// A full pipe blocks, so this takes a thread that the command's end does not wait for.

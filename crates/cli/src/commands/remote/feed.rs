@@ -38,8 +38,8 @@ impl Run for Args {
             return show_backlogs(&feed.backlogs().await?, output).map(|()| true);
         }
         let print = async {
-            let whole = self.zones.is_empty().then_some(self.keyspace);
-            let mut printer = Printer::new(&client, whole, feed.silent_zones(), self.until_idle);
+            let scope = (self.keyspace, &self.zones[..]);
+            let mut printer = Printer::new(&client, scope, feed.silent_nodes(), self.until_idle);
             let mut left = self.count.unwrap_or(usize::MAX);
             while left > 0
                 && let Some(count) = printer.print(feed.next()).await?

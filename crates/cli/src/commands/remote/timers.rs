@@ -37,8 +37,8 @@ impl Run for Args {
         let timers = client.timers(&self.keyspace, self.queue).zones(self.zones.clone());
         let mut timers = timers.lease(self.lease).limit(left.min(64));
         let print = async {
-            let whole = self.zones.is_empty().then_some(self.keyspace);
-            let mut printer = Printer::new(&client, whole, timers.silent_zones(), self.until_idle);
+            let scope = (self.keyspace, &self.zones[..]);
+            let mut printer = Printer::new(&client, scope, timers.silent_nodes(), self.until_idle);
             while left > 0
                 && let Some(count) = printer.print(timers.next()).await?
             {
