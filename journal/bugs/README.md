@@ -152,6 +152,7 @@ Partitions that stopped serving although their disks were there.
 - [A retry undid an erasure, and the name then refused new requests](ids-around-an-erasure.md)
 - [A late receipt cancelled keys that were owed, and left the lag growing](a-late-receipt.md)
 - [A thawed leader left writes out of a new feed](a-feed-that-a-thawed-leader-missed.md)
+- [A later election kept a deposed leader's write, and a new group never got it](a-write-that-a-later-election-kept.md)
 - [One player's timer replaced another's](two-players-one-timer.md)
 - [A deposed leader gave out cancelled timers and erased values](what-a-deposed-leader-gave.md)
 - [A watcher was given another's refusal](a-refusal-for-another-watcher.md).
@@ -219,6 +220,8 @@ Tokens that had ended, and clients that could stop a node.
 
 ## Recovery
 
+- [`lost restore` can leave half of a trade](half-a-trade-after-a-loss.md). Open.
+- [A rebuilt directory forgot the names in another location's backup](a-backup-in-another-location.md)
 - [`lost restore` took a live match for one that had ended](a-birth-that-a-slow-clock-dated.md)
 - [A lost zone took a group's unread changes, with no gap](a-lost-zone-left-no-gap.md)
 - [A restore in place kept a pin that the backup lacked](a-pin-that-outlasted-a-restore.md)
@@ -275,6 +278,7 @@ Backups, restores, imports and lost zones.
 
 ## Rewinds
 
+- [Three ways in which a rewind lacked a write, with no doubt](what-a-rewind-could-not-miss.md)
 - [A rewind trusted the trail up to a restore](a-rewind-across-a-lost-partition.md)
 - [A hold that came back from a salvage took a healthy shop back](a-salvaged-hold-took-a-shop-back.md)
 - [A rewind kept half of a trade whose partner had no name](a-trade-with-a-nameless-partner.md)
@@ -474,6 +478,7 @@ Checks that were wrong, too kind, or dependent on timing.
 - [Two ways in which a given-up zone still drops its copies](copies-that-a-given-up-zone-still-drops.md). Open.
 - [Dead keepers hold up a move between live zones](a-move-that-keepers-hold-up.md). Open.
 - [One request ID paid twice](one-id-paid-twice.md).
+- [A player's `issue` and a server's repeat of it get a match each](an-issue-that-two-subjects-send.md). Open.
 - [A timely trade was called expired](a-timely-trade-that-had-expired.md). Open for partitions with large results.
 - [A resumed node voted before it had asked](a-resumed-node-that-voted-first.md). Open: its fix failed two stories.
 - [A read from nearby was older than it said](a-pause-that-one-clock-missed.md).

@@ -8,7 +8,7 @@
 
 **Fix.** [`backup/unerased`](../../crates/backup/src/unerased.rs) asks each node that answers for its record of each name, in the editions that the node itself knows of.
 A copy counts if another node knows of a later generation. In a zone that has been fenced it also counts if no partition took the erasure, as with a match that ended with the zone.
-A node of such a zone that answers, but cannot yet say what it holds, fails the command.
+A node of such a zone that answers, but cannot yet say what it holds, as while it starts, fails the command.
 
 | also weighed | why not |
 |---|---|

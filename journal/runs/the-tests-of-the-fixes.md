@@ -14,6 +14,8 @@ Each of the 132 scripts that show a bug of `bf22d2d2` ran once, on a release bui
 
 ## Open
 
+These four have been mended since: [the erasure](../bugs/an-erasure-beside-a-returning-zone.md), [both waits](../bugs/a-group-that-waited-for-strangers.md) and [the charge](../bugs/a-transaction-that-read-for-free.md).
+
 | what happens | runs | cause | likely fix |
 |---|---|---|---|
 | `erase` exits with 0 while a given-up zone has the values. It is back but cut off, or returned under 2 s ago | 2 of 2 each | `forks::of_names` sees only the forks that are judged and counted | Ask each node that answers for its records of those names, and fail on an older generation |

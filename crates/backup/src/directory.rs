@@ -23,6 +23,7 @@ use crate::listed::Listed;
 use crate::loader::Loader;
 use crate::own_copy::Source;
 use crate::registry::gather;
+use crate::target::refuse_losses;
 use crate::{Admin, Backup, Holdings, ends};
 
 pub(crate) const SYSTEM_KEYSPACE: &str = "_system";
@@ -206,13 +207,13 @@ impl Ruins {
         Ok(names.into_iter().filter_map(name).collect())
     }
 
-    /// Fails unless names that nothing knows of may start again empty, and no backup that is at hand knows of more.
+    /// Fails unless names that nothing knows of may start again empty, and no backup that is left out may know of more.
     pub(crate) async fn check(
         &self,
         admin: &Admin,
         zone: &str,
         holdings: &Holdings<'_>,
-        empty_if_missing: bool,
+        (empty_if_missing, accept_loss): (bool, bool),
     ) -> Result<()> {
         if self.numbers().is_empty() {
             return Ok(());
@@ -243,7 +244,17 @@ impl Ruins {
                 );
             }
         }
-        Ok(())
+        let mut risks = Vec::new();
+        for edition in unsaved.iter().filter(|_| !accept_loss) {
+            risks.extend(admin.list_nothing(edition).await?.backed_up.then(|| {
+                format!(
+                    "{} has been backed up. Unless that backup is given with another --from, the \
+                     partitions that only it knows of start again with no keys",
+                    public_name(edition)
+                )
+            }));
+        }
+        refuse_losses("nothing was changed", &risks)
     }
 
     /// Changes nothing if only the directory's last copies know of a name.
@@ -338,6 +349,7 @@ impl Ruins {
                 .collect(),
             members: self.survivors(admin),
             catalog_version: self.catalog_version,
+            time_ms: admin.now_ms(&inquiry.keyspace).await?,
         };
         let refounded =
             admin.change(async |mut it| it.refound_directory(request.clone()).await).await;

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use anyhow::Result;
 use bytes::Bytes;
 use edgeward_client::api::{
-    Ballot, InspectPartitionsRequest, ListRecordsRequest, Stats, is_registry,
+    Ballot, InspectPartitionsRequest, ListRecordsRequest, NodeStatus, Stats, is_registry,
 };
 use futures_util::{StreamExt, TryStreamExt, stream};
 use tokio::time::{Instant, sleep, timeout};
@@ -142,21 +142,27 @@ fn is_clients(keyspace: &str, name: &[u8]) -> bool {
     keyspace != SYSTEM_KEYSPACE && !is_registry(name)
 }
 
+async fn all_stats(admin: &Admin) -> Vec<(u32, Option<Stats>)> {
+    let all = all_statuses(admin).await.into_iter();
+    all.map(|(node, status)| (node, status.and_then(|it| it.stats))).collect()
+}
+
 /// Of each node, `None` if it does not answer. One that is counting is given some time to finish.
-pub(crate) async fn all_stats(admin: &Admin) -> Vec<(u32, Option<Stats>)> {
-    let stats = async |node| {
+pub(crate) async fn all_statuses(admin: &Admin) -> Vec<(u32, Option<NodeStatus>)> {
+    let status = async |node| {
         let deadline = Instant::now() + ANSWER_WITHIN;
         loop {
             let status = timeout(ANSWER_WITHIN, admin.client.status(node)).await;
-            let stats = status.ok().and_then(|it| it.ok()?.stats);
-            if stats.as_ref().is_none_or(|it| !it.counting) || Instant::now() >= deadline {
-                return (node, stats);
+            let status = status.ok().and_then(Result::ok);
+            let is_counting = status.iter().flat_map(|it| &it.stats).any(|it| it.counting);
+            if !is_counting || Instant::now() >= deadline {
+                return (node, status);
             }
             sleep(ANSWER_WITHIN / 20).await;
         }
     };
     let all = Vec::from_iter(admin.client.topology().zones.iter().flat_map(nodes));
-    stream::iter(all).map(&stats).buffered(NODES_AT_ONCE).collect().await
+    stream::iter(all).map(&status).buffered(NODES_AT_ONCE).collect().await
 }
 
 async fn copies(admin: &Admin, keyspace: &str, node: u32) -> Result<Copies> {

@@ -39,7 +39,8 @@ pub struct Recovery<'a> {
     pub holdings: &'a Holdings<'a>,
     /// Whether a chosen name that the backups lack starts again empty. Otherwise nothing is done.
     pub empty_if_missing: bool,
-    /// Whether an image may be loaded with one end of a transfer that has a ticket. Otherwise nothing is done.
+    /// Whether an image may be loaded with one end of a transfer that has a ticket, and the directory be rebuilt
+    /// without the backup of a keyspace that has had one. Otherwise nothing is done.
     pub accept_loss: bool,
     /// Where the partitions go. If empty, where they were if their zone answers, and otherwise to the
     /// nearest zone that the keyspace allows.
@@ -67,8 +68,8 @@ pub async fn replace(
     };
     check_time(&survey)?;
     if !survey.ruins.is_empty() {
-        let Recovery { holdings, empty_if_missing, .. } = *recovery;
-        survey.ruins.check(admin, survey.zone(), holdings, empty_if_missing).await?;
+        let Recovery { holdings, empty_if_missing, accept_loss, .. } = *recovery;
+        survey.ruins.check(admin, survey.zone(), holdings, (empty_if_missing, accept_loss)).await?;
         recovery.check(admin, &survey).await?;
         recovery.sites(admin, &survey).await?;
         survey.ruins.rebuild(admin, &survey.inquiry, holdings).await?;

@@ -28,6 +28,7 @@ use crate::{Backup, Erasures, Manifest, Place};
 const SUFFIX: &str = "-followed";
 const LABEL: &str = "recorder.json";
 /// A file has this, the BLAKE3 hash of the rest, and a [`FeedResponse`], whose receipt is the name of the file before.
+/// Its lag is how far the date in the file's name was ahead of the agreed time.
 const MAGIC: &[u8] = b"edgeward trail 1\n";
 /// How far the agreed time may have gone back since a backup.
 const SKEW_MS: u64 = 600_000;
@@ -47,6 +48,15 @@ pub(crate) struct Label {
     pub(crate) group: String,
     /// Only `bf22d2d2` wrote this: the start of its one span, by the recorder's clock.
     pub(crate) since_ms: Option<u64>,
+}
+
+/// The times of the file that a record is in.
+#[derive(Clone, Copy)]
+pub(crate) struct Filed {
+    /// The one in its name, which no record in it is after.
+    pub(crate) file_ms: u64,
+    /// The agreed time at which it was written, or the other if that is not known.
+    pub(crate) written_ms: u64,
 }
 
 impl Trail {
@@ -181,8 +191,8 @@ impl Trail {
         previous: String,
     ) -> Result<String> {
         let time_ms = records.iter().map(|it| it.time_ms).fold(now.ms, u64::max);
-        let receipt = previous.into();
-        let bytes = encode(&FeedResponse { records, receipt, ..FeedResponse::default() });
+        let (receipt, lag_ms) = (previous.into(), if now.is_agreed { time_ms - now.ms } else { 0 });
+        let bytes = encode(&FeedResponse { records, receipt, lag_ms, ..FeedResponse::default() });
         let hour = hour_of(time_ms) + if now.is_agreed { "Z" } else { "" };
         let file = format!("{time_ms:015}-{:08x}", rand::random::<u32>());
         self.place.child(&hour).write(&file, bytes).await.map(|()| format!("{hour}/{file}"))
@@ -212,6 +222,16 @@ impl Trail {
         times_ms: Range<u64>,
         progress: impl Fn(u64, u64),
         mut visit: impl FnMut(u64, FeedRecord),
+    ) -> Result<Vec<(u64, String)>> {
+        self.visit_filed(times_ms, progress, |filed, it| visit(filed.file_ms, it)).await
+    }
+
+    /// The same, with both times of each file.
+    pub(crate) async fn visit_filed(
+        &self,
+        times_ms: Range<u64>,
+        progress: impl Fn(u64, u64),
+        mut visit: impl FnMut(Filed, FeedRecord),
     ) -> Result<Vec<(u64, String)>> {
         let (start_ms, (_, notes)) = (times_ms.start, self.notes().await?);
         let (times_ms, mut files) =
@@ -252,9 +272,10 @@ impl Trail {
             }
         }
         let mut files = pin!(stream::iter(files).map(read).buffered(READS_AT_ONCE));
-        while let Some((time_ms, FeedResponse { records, receipt, .. })) = files.try_next().await? {
-            expect(&String::from_utf8_lossy(&receipt));
-            records.into_iter().for_each(|it| visit(time_ms, it));
+        while let Some((file_ms, file)) = files.try_next().await? {
+            expect(&String::from_utf8_lossy(&file.receipt));
+            let filed = Filed { file_ms, written_ms: file_ms.saturating_sub(file.lag_ms) };
+            file.records.into_iter().for_each(|it| visit(filed, it));
             done += 1;
             progress(done, total);
         }

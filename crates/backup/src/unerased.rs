@@ -35,8 +35,10 @@ impl Search<'_> {
     /// Names the copies on the nodes that answer. It fails if such a node of a fenced zone cannot say what it has.
     pub(crate) async fn run(&self) -> Result<Vec<String>> {
         let (mut found, mut answering) = (BTreeSet::new(), Vec::new());
-        for (node, stats) in forks::all_stats(self.admin).await {
-            let Some(stats) = stats else { continue };
+        for (node, status) in forks::all_statuses(self.admin).await {
+            let Some(status) = status else { continue };
+            // One that is starting has none.
+            let stats = status.stats.unwrap_or_default();
             answering.push(node);
             for edition in stats.forked.keys().filter(|it| public_name(it) == self.keyspace) {
                 let forked = forks::names(self.admin, edition, node).await?.into_iter();

@@ -21,6 +21,9 @@ use crate::survey::ANSWER_WITHIN;
 /// One such partition, as `KEYSPACE/NAME`, in the keyspaces that the token may read. `disks` has each
 /// node's incarnation. A registry that cannot be read counts, since it may hide others.
 pub async fn find_vanished(admin: &Admin, disks: &BTreeMap<u32, u32>) -> Result<Option<String>> {
+    if !may_have_lost_disks(admin, disks) {
+        return Ok(None);
+    }
     // Each listing reads the whole directory, so one for each keyspace would take minutes where there are many.
     let all = ListPartitionsRequest { all_keyspaces: true, ..Default::default() };
     let Listing { mut entries, mut registries, .. } = admin.list_pages(all).await?;
@@ -36,6 +39,38 @@ pub async fn find_vanished(admin: &Admin, disks: &BTreeMap<u32, u32>) -> Result<
         entries.extend(named(listing.entries));
         registries.extend(named(listing.registries));
     }
+    first_vanished(admin, (entries, registries), disks).await
+}
+
+/// The same in the published edition of one keyspace.
+pub(crate) async fn find_vanished_in(
+    admin: &Admin,
+    keyspace: &str,
+    disks: &BTreeMap<u32, u32>,
+) -> Result<Option<String>> {
+    if !may_have_lost_disks(admin, disks) {
+        return Ok(None);
+    }
+    let request = ListPartitionsRequest { keyspace: keyspace.into(), ..Default::default() };
+    let Listing { mut entries, mut registries, .. } = admin.list_pages(request).await?;
+    entries.iter_mut().chain(&mut registries).for_each(|it| it.keyspace = keyspace.into());
+    first_vanished(admin, (entries, registries), disks).await
+}
+
+/// Whether some node is no longer on its founding disk, or may have been removed.
+fn may_have_lost_disks(admin: &Admin, disks: &BTreeMap<u32, u32>) -> bool {
+    // A lost zone's nodes are removed with whatever they held. That leaves an empty site, or a gap once it is filled again.
+    let topology = admin.client.topology();
+    let has_removed = topology.zones.iter().flat_map(|it| &it.sites).any(|it| it.nodes.is_empty())
+        || disks.keys().copied().zip(0..).any(|(node, number)| node != number);
+    has_removed || disks.values().any(|incarnation| *incarnation != 0)
+}
+
+async fn first_vanished(
+    admin: &Admin,
+    (mut entries, registries): (Vec<Entry>, Vec<Entry>),
+    disks: &BTreeMap<u32, u32>,
+) -> Result<Option<String>> {
     let read = async |registry: &Entry| {
         let (keyspace, name) = (registry.keyspace.clone(), registry.partition.clone());
         let request = ListPartitionsRequest { keyspace, registry: name, ..Default::default() };

@@ -266,6 +266,11 @@ impl Catalog {
         until_ms.filter(|ms| near.contains(ms)).unwrap_or(0)
     }
 
+    /// Whether a backup of the edition has ever been begun. Each has changes kept, and that extra stays.
+    pub fn was_backed_up(&self, edition: &str) -> bool {
+        self.extras.contains_key(&format!("{KEEP_CHANGES}{edition}"))
+    }
+
     /// Adds an edition, as part of the next version.
     fn insert_keyspace(&mut self, name: &str, keyspace: Keyspace, first_version: u64) {
         self.keyspaces.insert(name.to_owned(), keyspace);

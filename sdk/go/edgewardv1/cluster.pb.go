@@ -3498,7 +3498,11 @@ type ListPartitionsResponse struct {
 	HighestVersion *uint64 `protobuf:"varint,9,opt,name=highest_version,json=highestVersion,proto3,oneof" json:"highest_version,omitempty"`
 	// With `all_keyspaces`: the editions that have such an entry in this page. An empty name stands for the
 	// published ones that the caller may not read, unless it is a player.
-	UsedEditions  []string `protobuf:"bytes,10,rep,name=used_editions,json=usedEditions,proto3" json:"used_editions,omitempty"`
+	UsedEditions []string `protobuf:"bytes,10,rep,name=used_editions,json=usedEditions,proto3" json:"used_editions,omitempty"`
+	// Whether a backup of this edition has ever been begun, to any location.
+	BackedUp bool `protobuf:"varint,11,opt,name=backed_up,json=backedUp,proto3" json:"backed_up,omitempty"`
+	// The times at which partitions of the directory were lost and begun again, as `RefoundDirectory` was told.
+	RefoundedMs   []uint64 `protobuf:"varint,12,rep,packed,name=refounded_ms,json=refoundedMs,proto3" json:"refounded_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3599,6 +3603,20 @@ func (x *ListPartitionsResponse) GetHighestVersion() uint64 {
 func (x *ListPartitionsResponse) GetUsedEditions() []string {
 	if x != nil {
 		return x.UsedEditions
+	}
+	return nil
+}
+
+func (x *ListPartitionsResponse) GetBackedUp() bool {
+	if x != nil {
+		return x.BackedUp
+	}
+	return false
+}
+
+func (x *ListPartitionsResponse) GetRefoundedMs() []uint64 {
+	if x != nil {
+		return x.RefoundedMs
 	}
 	return nil
 }
@@ -6193,8 +6211,10 @@ type RefoundDirectoryRequest struct {
 	Members []*Member `protobuf:"bytes,4,rep,name=members,proto3" json:"members,omitempty"`
 	// The newest that any node has. If the root is lost, the node that is asked must have it.
 	CatalogVersion uint64 `protobuf:"varint,5,opt,name=catalog_version,json=catalogVersion,proto3" json:"catalog_version,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The agreed time. Names may have been forgotten then, which a rewind to before it must know.
+	TimeMs        uint64 `protobuf:"varint,6,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RefoundDirectoryRequest) Reset() {
@@ -6258,6 +6278,13 @@ func (x *RefoundDirectoryRequest) GetMembers() []*Member {
 func (x *RefoundDirectoryRequest) GetCatalogVersion() uint64 {
 	if x != nil {
 		return x.CatalogVersion
+	}
+	return 0
+}
+
+func (x *RefoundDirectoryRequest) GetTimeMs() uint64 {
+	if x != nil {
+		return x.TimeMs
 	}
 	return 0
 }
@@ -7904,7 +7931,7 @@ const file_edgeward_v1_cluster_proto_rawDesc = "" +
 	"with_ended\x18\x05 \x01(\bR\twithEnded\x12\x18\n" +
 	"\askipped\x18\x06 \x03(\rR\askipped\x12#\n" +
 	"\rall_keyspaces\x18\a \x01(\bR\fallKeyspaces\x12+\n" +
-	"\x11without_unwritten\x18\b \x01(\bR\x10withoutUnwritten\"\xa3\a\n" +
+	"\x11without_unwritten\x18\b \x01(\bR\x10withoutUnwritten\"\xe3\a\n" +
 	"\x16ListPartitionsResponse\x12C\n" +
 	"\aentries\x18\x01 \x03(\v2).edgeward.v1.ListPartitionsResponse.EntryR\aentries\x12+\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\fH\x00R\rnextPageToken\x88\x01\x01\x12\x1f\n" +
@@ -7919,7 +7946,9 @@ const file_edgeward_v1_cluster_proto_rawDesc = "" +
 	"\x0esettled_fences\x18\b \x03(\tR\rsettledFences\x12,\n" +
 	"\x0fhighest_version\x18\t \x01(\x04H\x02R\x0ehighestVersion\x88\x01\x01\x12#\n" +
 	"\rused_editions\x18\n" +
-	" \x03(\tR\fusedEditions\x1a\xea\x02\n" +
+	" \x03(\tR\fusedEditions\x12\x1b\n" +
+	"\tbacked_up\x18\v \x01(\bR\bbackedUp\x12!\n" +
+	"\frefounded_ms\x18\f \x03(\x04R\vrefoundedMs\x1a\xea\x02\n" +
 	"\x05Entry\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\fR\tpartition\x12#\n" +
 	"\rentry_version\x18\x02 \x01(\x04R\fentryVersion\x12\x14\n" +
@@ -8248,14 +8277,15 @@ const file_edgeward_v1_cluster_proto_rawDesc = "" +
 	"\x0eexpects_trades\x18\a \x01(\bR\rexpectsTrades\"<\n" +
 	"\x19WriteOffPartitionResponse\x12\x1f\n" +
 	"\vwritten_off\x18\x01 \x01(\bR\n" +
-	"writtenOff\"\xbf\x02\n" +
+	"writtenOff\"\xd8\x02\n" +
 	"\x17RefoundDirectoryRequest\x12\x12\n" +
 	"\x04zone\x18\x01 \x01(\tR\x04zone\x12\x1f\n" +
 	"\vremove_zone\x18\x02 \x01(\bR\n" +
 	"removeZone\x12W\n" +
 	"\vgenerations\x18\x03 \x03(\v25.edgeward.v1.RefoundDirectoryRequest.GenerationsEntryR\vgenerations\x12-\n" +
 	"\amembers\x18\x04 \x03(\v2\x13.edgeward.v1.MemberR\amembers\x12'\n" +
-	"\x0fcatalog_version\x18\x05 \x01(\x04R\x0ecatalogVersion\x1a>\n" +
+	"\x0fcatalog_version\x18\x05 \x01(\x04R\x0ecatalogVersion\x12\x17\n" +
+	"\atime_ms\x18\x06 \x01(\x04R\x06timeMs\x1a>\n" +
 	"\x10GenerationsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"C\n" +

@@ -21,6 +21,7 @@ use crate::clock::timestamp;
 use crate::cut::Name;
 use crate::loader::hash;
 use crate::replay::copy;
+use crate::trail::Filed;
 
 pub(super) struct Moment {
     pub(super) time_ms: u64,
@@ -84,6 +85,22 @@ impl Moment {
         self.numbers.insert(name.clone(), self.courses.len());
         self.courses.push(Course::new(name));
         self.courses.len() - 1
+    }
+
+    /// A record that is dated after its file was written has a wrong time. It is early if the file is, and late if the
+    /// recorder had all up to the moment before that, by `passed_ms`.
+    pub(super) fn note_filed(
+        &mut self,
+        keyspace: &Arc<str>,
+        (Filed { file_ms, written_ms }, passed_ms): (Filed, Option<u64>),
+        mut record: FeedRecord,
+    ) {
+        if record.time_ms > written_ms + SKEW_MS {
+            let is_known =
+                written_ms <= self.time_ms || passed_ms.is_some_and(|it| it < written_ms);
+            record.time_ms = if is_known { written_ms } else { u64::MAX };
+        }
+        self.note(keyspace, file_ms, &record);
     }
 
     /// Records may repeat, and come in any order.

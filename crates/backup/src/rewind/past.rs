@@ -16,7 +16,7 @@ use futures_util::{Stream, StreamExt, TryStreamExt, stream};
 use tokio::time::{Instant, sleep};
 
 use super::choice::{Replacement, Start, Unfit};
-use super::course::{Course, Coverage, Now};
+use super::course::{Course, Coverage, Now, SKEW_MS};
 use super::images::{Images, Outcome};
 use super::moment::Moment;
 use super::succession::{Service, Succession};
@@ -26,6 +26,7 @@ use crate::image::{Image, edition_number};
 use crate::reach::Span;
 use crate::source::{Source, has_ended};
 use crate::supply::{About, Supply};
+use crate::trail::Filed;
 use crate::{Admin, Backup, Erasures, Manifest, Target, Trail};
 
 /// For how long it waits for a recorder to save what the partitions had when they were asked.
@@ -62,6 +63,8 @@ struct Present {
     zones: Option<BTreeMap<Bytes, Vec<String>>>,
     /// The registries that have been rebuilt or have lost a match, each with the time of the write-off.
     losses: Vec<(Bytes, u64)>,
+    /// When partitions of the directory were begun again.
+    refounded_ms: Vec<u64>,
 }
 
 impl Past {
@@ -114,6 +117,7 @@ impl Past {
         moment: &mut Moment,
     ) -> Result<()> {
         let edition = self.base.manifest.address();
+        self.present.refounded_ms = admin.list_nothing(edition).await?.refounded_ms;
         let (mut entries, mut unread) = (Vec::new(), BTreeSet::new());
         if target.partitions.is_empty() {
             let listing = admin.list(edition, &BTreeSet::new()).await?;
@@ -183,17 +187,17 @@ impl Past {
         &self,
         until_ms: u64,
         progress: impl Fn(u64, u64),
-        mut visit: impl FnMut(u64, FeedRecord),
+        mut visit: impl FnMut(Filed, FeedRecord),
     ) -> Result<Vec<(u64, String)>> {
         let Span { since_ms, until_ms: end_ms } = self.span;
         // Each span counts the steps of a version afresh, and one before it has nothing that the backup lacks.
-        let visit = |file_ms, it: FeedRecord| {
+        let visit = |filed @ Filed { file_ms, .. }, it: FeedRecord| {
             let is_later = end_ms.is_some_and(|end_ms| file_ms >= end_ms);
             if file_ms >= since_ms && !(is_later && it.step > 0) {
-                visit(file_ms, it);
+                visit(filed, it);
             }
         };
-        self.trail.visit(self.manifest().trail_from_ms()..until_ms, progress, visit).await
+        self.trail.visit_filed(self.manifest().trail_from_ms()..until_ms, progress, visit).await
     }
 
     fn is_own(&self, record: &FeedRecord, target: &Target) -> bool {
@@ -222,9 +226,9 @@ impl Past {
         let (name, edition) = (self.name.clone(), edition_number(self.manifest().address()));
         let mut succession = Succession::new(edition, self.as_of_ms);
         moment.present_ms = admin.clock.now().ms + LISTING_MS;
-        let note = |file_ms, it: FeedRecord| {
+        let note = |filed, it: FeedRecord| {
             succession.note(&it);
-            self.is_own(&it, target).then(|| moment.note(&name, file_ms, &it));
+            self.is_own(&it, target).then(|| moment.note_filed(&name, (filed, passed_ms), it));
         };
         let missing = self.visit(u64::MAX, progress, note).await?;
         let erasures = self.erasures().await?;
@@ -257,6 +261,16 @@ impl Past {
                     "{registry} may have lost a match that the recorder had yet to hear of"
                 ));
             }
+        }
+        if self
+            .present
+            .refounded_ms
+            .iter()
+            .any(|&it| it > self.as_of_ms && matters(it.saturating_sub(SKEW_MS)))
+        {
+            self.doubt(format!(
+                "a partition of {name} may have been lost with its entry before the recorder had heard of it"
+            ));
         }
         Ok(None)
     }

@@ -206,6 +206,15 @@ async fn a_player_that_was_first_holds_no_server_back_and_keeps_its_own_result_a
     assert_eq!(answers[2..], [adas.clone(), adas, lobbys]);
 }
 
+#[tokio::test]
+#[should_panic(expected = "each has a match")]
+async fn open_bug_a_server_that_repeats_a_players_issue_makes_no_second_match() {
+    let (cluster, id) = (TestCluster::running(1, &[]), RequestId::generate());
+    let first = issue(&holder(&cluster, "ada", GRANTS[1]).await, id).await;
+    let second = issue(&holder(&cluster, "lobby", GRANTS[3]).await, id).await;
+    assert_eq!(first.partition.name(), second.partition.name(), "each has a match");
+}
+
 #[test]
 fn a_write_or_a_trade_that_a_narrow_token_has_made_is_not_paid_again_under_its_id() {
     let cluster = TestCluster::running(1, &[]);

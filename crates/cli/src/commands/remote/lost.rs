@@ -49,7 +49,8 @@ enum Action {
         /// Start again with no keys those partitions that the backup lacks, or that only a lost directory listed
         #[arg(long)]
         empty_if_missing: bool,
-        /// Go on although a partition was saved in the middle of a transfer that an older SDK began
+        /// Go on although a partition was saved in the middle of a transfer that an older SDK began, or the directory
+        /// must be rebuilt without the backup of some keyspace
         #[arg(long)]
         accept_loss: bool,
         /// Where to restore them [default: where they were, or the nearest zone if that one is gone]

@@ -449,17 +449,10 @@ fn unled_system_partitions(reports: &[Report]) -> Option<String> {
 }
 
 /// Nor is a client's partition that has lost every disk. Only the directory shows that, so this is
-/// for when all else is well, and some node is no longer on its founding disk, or may have been removed.
+/// for when all else is well.
 async fn vanished_partitions(client: Client, reports: &[Report<'_>]) -> Option<String> {
     let statuses = reports.iter().filter_map(|report| report.status.as_ref().ok());
     let disks: BTreeMap<_, _> = statuses.map(|it| (it.node, it.incarnation)).collect();
-    // A lost zone's nodes are removed with whatever they held. That leaves an empty site, or a gap once it is filled again.
-    let topology = client.topology();
-    let has_removed = topology.zones.iter().flat_map(|it| &it.sites).any(|it| it.nodes.is_empty())
-        || disks.keys().copied().zip(0..).any(|(node, number)| node != number);
-    if !has_removed && disks.values().all(|incarnation| *incarnation == 0) {
-        return None;
-    }
     match find_vanished(&Admin::new(client, Pace::default(), |_, _| {}), &disks).await {
         Ok(found) => found.map(|name| {
             format!(

@@ -1,6 +1,7 @@
 //! `edgeward erase`.
 
 use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
 
 use edgeward_backup::unix_ms;
 use edgeward_client::{Reason, RequestId, Transaction};
@@ -11,7 +12,7 @@ use super::issued::{HOUR, issue};
 use super::rewind::quiet_moment;
 use super::text;
 use crate::clients::run;
-use crate::support::{TestCluster, until};
+use crate::support::{PATIENCE, TestCluster, until};
 
 /// Any sixteen bytes of it tell it from others, and no compression hides them.
 fn secret(seed: u64, size: usize) -> String {
@@ -194,7 +195,19 @@ async fn an_erasure_does_not_succeed_while_a_given_up_zone_that_is_cut_off_has_t
     }
     assert_eq!(cluster.run("erase local/bob --no-backups")["erased"], 1);
 
+    // Nor does it beside a node that has only got as far as to answer.
+    zone.iter().for_each(|node| cluster.kill(*node).unwrap());
+    cluster.start(zone[0]).unwrap();
+    let client = cluster.client().await;
+    let deadline = Instant::now() + PATIENCE;
+    while client.status(zone[0].0.into()).await.is_err() {
+        assert!(Instant::now() < deadline, "the node never answers");
+        tokio::time::sleep(Duration::from_millis(50)).await;
+    }
+    assert!(!erase("ada").unwrap().status.success(), "a node that is starting has the values");
+
     cluster.set_rules(&Rules::harmless()).unwrap();
+    cluster.start_all().unwrap();
     assert!(!erase("ada").unwrap().status.success(), "the zone has only just returned");
     until("the erasure to succeed once the forks are released", || {
         cluster.operator("forks release --to forks --accept-loss").output().unwrap();

@@ -115,6 +115,25 @@ async fn one_of_two_zones_is_given_up_with_half_of_the_directory() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn no_directory_is_rebuilt_without_a_backup_that_is_in_another_location() {
+    let cluster = TestCluster::running(2, &[]);
+    cluster.run("keyspace create game");
+    cluster.run("keyspace create scratch");
+    let inside = cluster.client_at("z1-s0").await;
+    let all = Vec::from_iter((0..12).map(|it| inside.partition("game", format!("p{it}"))));
+    try_join_all(all.iter().map(|it| it.put("gold", "1").into_future())).await.unwrap();
+    let local = cluster.back_up("local", "");
+    let game = cluster.run("backup create game --to elsewhere")["backup"].clone();
+    cluster.zone("z1").into_iter().for_each(|node| cluster.kill(node).unwrap());
+
+    let restore = format!("lost restore z1 --confirm z1 --from {local} --empty-if-missing");
+    let risks = cluster.risks(&restore);
+    assert!(risks.len() == 1 && risks[0].starts_with("game has been backed up"), "{risks:?}");
+    let restore = format!("{restore} --from {} --keyspace game", game.as_str().unwrap());
+    assert_eq!(names(&cluster.run(&restore)["restored"]), sorted(&all));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn one_of_two_zones_is_given_up_with_the_root() {
     lose_one_of_two("first").await;
 }

@@ -2,15 +2,18 @@
 
 use std::fs;
 use std::path::PathBuf;
+use std::time::{Duration, Instant};
 
 use edgeward_backup::{timestamp, unix_ms};
 use edgeward_client::{Reason, RequestId, Transaction};
+use edgeward_link::{Cut, NodeFaults, Rules};
 use serde_json::json;
 
 use super::issued::{HOUR, issue};
 use super::rewind::quiet_moment;
 use super::text;
-use crate::support::{TestCluster, until};
+use crate::clients::until_well;
+use crate::support::{PATIENCE, TestCluster, until};
 
 fn rewind(time: &str) -> String {
     format!("restore backups --as-of {time} --overwrite --delete-others")
@@ -64,6 +67,96 @@ async fn a_rewind_reaches_before_a_lost_zone_only_as_far_as_the_recorder_had_com
     assert!(risks.iter().any(|it| it.contains("~z0 may have lost a match")), "{risks:?}");
     let ada = cluster.client_at("z0-s0").await.partition("local", "ada");
     ada.put("gold", "3").await.unwrap();
+    cluster.run(&rewind(&saved));
+    assert_eq!(text(&ada, "gold").await.unwrap(), "1");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_partition_that_went_unrecorded_with_its_home_is_doubted() {
+    let cluster = TestCluster::running(4, &[]);
+    cluster.run("keyspace create map --home cell/=z3");
+    cluster.client().await.partition("map", "other").put("gold", "1").await.unwrap();
+    let (recorder, backup) = cluster.follow_all(&["map"]);
+    let saved = quiet_moment().await;
+    cluster.until_noted_as_passed(&saved);
+    drop(recorder);
+    cluster.client_at("z3-s0").await.partition("map", "cell/1").put("gold", "1").await.unwrap();
+    let unsaved = quiet_moment().await;
+    until_well(&cluster);
+    cluster.zone("z3").into_iter().for_each(|node| cluster.kill(node).unwrap());
+    let (_recorder, _) = cluster.follow_all(&["map"]);
+    let flags = format!("--keyspace map --from {backup} --empty-if-missing");
+    cluster.run(&format!("lost restore z3 {flags} --confirm z3"));
+    cluster.until_noted_as_passed(&unsaved);
+
+    let risks = cluster.risks(&rewind(&unsaved));
+    assert!(risks.iter().any(|it| it.contains("lost with its entry")), "{risks:?}");
+    assert_eq!(cluster.run(&rewind(&saved))["loaded"], 1);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_change_that_a_fast_clock_dated_is_kept_even_once_that_date_has_passed() {
+    const LEAD_MS: u64 = 30_000;
+    let cluster = TestCluster::running(3, &[]);
+    let (zone, inside) = (cluster.zone("z2"), cluster.client_at("z2-s0").await);
+    let ada = inside.partition("local", "ada");
+    ada.put("gold", "1").await.unwrap();
+    let (_recorder, _) = cluster.follow_all(&["local"]);
+    let before = quiet_moment().await;
+    cluster.until_noted_as_passed(&before);
+    zone.iter().for_each(|node| _ = cluster.terminate(*node).unwrap());
+    let fast = NodeFaults { clock_offset_ms: LEAD_MS as i64, ..NodeFaults::default() };
+    let nodes = zone.iter().map(|it| (*it, fast)).collect();
+    let cuts = Cut::around_nodes(&zone, cluster.topology()).into();
+    cluster.set_rules(&Rules { nodes, cuts, ..Rules::harmless() }).unwrap();
+    cluster.start_all().unwrap();
+    zone.iter().for_each(|node| crate::faults::adopt(&cluster, *node, ""));
+    ada.put("gold", "2").await.unwrap();
+    let dated_ms = unix_ms() + LEAD_MS;
+    cluster.set_rules(&Rules::harmless()).unwrap();
+    until("the change is in the trail", || !cluster.history("local/ada").is_empty());
+    let after = quiet_moment().await;
+    until("its date has passed", || unix_ms() > dated_ms);
+
+    for (time, spare, gold) in [(before, "before", "1"), (after, "after", "2")] {
+        cluster.run(&format!("restore backups --as-of {time} --into {spare}"));
+        assert_eq!(
+            text(&cluster.client().await.partition(spare, "ada"), "gold").await.unwrap(),
+            gold
+        );
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_recorder_is_not_past_what_went_unrecorded_with_all_its_disks() {
+    let cluster = TestCluster::running(3, &[]);
+    let (zone, ada) =
+        (cluster.zone("z2"), cluster.client_at("z2-s0").await.partition("local", "ada"));
+    ada.put("gold", "1").await.unwrap();
+    let (recorder, backup) = cluster.follow_all(&["local"]);
+    let saved = quiet_moment().await;
+    cluster.until_noted_as_passed(&saved);
+    drop(recorder);
+    ada.put("gold", "2").await.unwrap();
+    let unsaved = quiet_moment().await;
+    until_well(&cluster);
+    zone.iter().for_each(|node| cluster.kill(*node).unwrap());
+    zone.iter().for_each(|node| fs::remove_dir_all(cluster.data_folder(*node)).unwrap());
+    cluster.start_and_wait();
+    let (_recorder, _) = cluster.follow_all(&["local"]);
+    let group = cluster.run("keyspace list")["keyspaces"][0]["feed"]["groups"][0].clone();
+    let feed = cluster.client().await.feed("local", group.as_str().unwrap());
+    let deadline = Instant::now() + PATIENCE;
+    while feed.lag().await.is_err() {
+        assert!(Instant::now() < deadline, "the new disks never vouch for a lag");
+        tokio::time::sleep(Duration::from_millis(100)).await;
+    }
+    // The recorder asks twice for each of these.
+    (0..3).for_each(|_| cluster.until_reported_afresh(&zone));
+    cluster.run(&format!("lost restore z2 --from {backup} --confirm z2"));
+
+    let risks = cluster.risks(&rewind(&unsaved));
+    assert!(risks.iter().any(|it| it.contains("local/ada") && it.contains("lost")), "{risks:?}");
     cluster.run(&rewind(&saved));
     assert_eq!(text(&ada, "gold").await.unwrap(), "1");
 }

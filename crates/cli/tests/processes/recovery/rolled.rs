@@ -7,6 +7,7 @@ use edgeward_link::{Cut, NodeFaults, Rules};
 use edgeward_topology::TopologyFile;
 use futures_util::future::try_join_all;
 
+use super::in_place::{armed, give};
 use super::issued::{HOUR, issue, refusal, seen_by};
 use super::salvages::{lose_disks, place, until_lost};
 use super::text;
@@ -188,4 +189,20 @@ async fn a_trade_that_a_shop_has_forgotten_is_named_from_the_trail_of_its_keyspa
         said.contains("local/ada may go back to before its last trade with shops/shop"),
         "{said}"
     );
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "half of the trade is left")]
+async fn open_bug_a_trade_stays_whole_although_one_part_was_lost_unsaved() {
+    let cluster = TestCluster::running(3, &[]);
+    let (ada, bob) = (place(&cluster, "ada", "z2").await, place(&cluster, "bob", "z0").await);
+    ada.put("sword", "rare").await.unwrap();
+    let backup = cluster.back_up("local", "");
+    let client = cluster.client().await;
+    let (ada, bob) = (seen_by(&client, &ada), seen_by(&client, &bob));
+    give(&ada, &bob).await;
+    assert_eq!(armed(&[&ada, &bob]).await, ["bob"]);
+    cluster.zone("z2").into_iter().for_each(|node| cluster.kill(node).unwrap());
+    cluster.run(&format!("lost restore z2 --from {backup} --confirm z2"));
+    assert_eq!(armed(&[&ada, &bob]).await.len(), 1, "half of the trade is left");
 }

@@ -173,6 +173,8 @@ impl Recovery {
             open_fences: self.fences(keyspace, false),
             fenced_zones: self.catalog.given_up().map(str::to_owned).collect(),
             settled_fences: self.fences(keyspace, true),
+            backed_up: self.catalog.was_backed_up(keyspace),
+            refounded_ms: super::refounding::times_ms(&self.catalog).collect(),
             ..Default::default()
         }
     }

@@ -20,6 +20,8 @@ use crate::frontend::caller::Caller;
 
 /// A root that is only cut off may go on changing the catalog, but never this often.
 const LEAD_OVER_LOST_ROOT: u64 = 1_000_000;
+/// Among the catalog's extras: the times at which partitions of the directory began again.
+const TIMES: &str = "refounded-at";
 
 pub(super) async fn refound(
     caller: &Caller,
@@ -80,7 +82,17 @@ fn change(catalog: &mut Catalog, request: &api::RefoundDirectoryRequest) -> Resu
     let draining = topology.with_state(&leaving, NodeState::Draining);
     let removed = draining.and_then(|it| it.with_state(&leaving, NodeState::Removed));
     catalog.topology = removed.map_err(|error| Error::new(Reason::UnsafeChange, error))?;
+    let is_news = request.time_ms > 0 && times_ms(catalog).all(|it| it != request.time_ms);
+    if is_news && request.generations.keys().any(|it| it != "root") {
+        let times = times_ms(catalog).chain([request.time_ms]).flat_map(u64::to_be_bytes).collect();
+        catalog.extras.insert(TIMES.into(), times);
+    }
     Ok(())
+}
+
+pub(super) fn times_ms(catalog: &Catalog) -> impl Iterator<Item = u64> {
+    let times = catalog.extras.get(TIMES).map_or(&[][..], |it| it.as_chunks().0);
+    times.iter().copied().map(u64::from_be_bytes)
 }
 
 /// Three of the given nodes on separate hosts, in the largest zone that has them, or else one. Their leaders
