@@ -11,6 +11,7 @@ use edgeward_topology::{NodeId, Tolerance, Topology, Zone, ZoneId};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+use crate::catalog_bytes;
 use crate::edition::{
     Binding, Legacy, Refusal, Restore, Stage, full_name, number, public_name, stored_name,
 };
@@ -444,6 +445,16 @@ impl Catalog {
                 || tolerance == Tolerance::LOCAL && topology.zones().iter().any(has_nodes)
         };
         best_tolerance(self.highest_tolerance(), holds)
+    }
+
+    /// The value for [`CATALOG_KEY`].
+    pub fn encode(&self) -> Bytes {
+        catalog_bytes::write(self)
+    }
+
+    /// Reads what [`Self::encode`] wrote.
+    pub fn decode(bytes: &[u8]) -> Option<Self> {
+        catalog_bytes::read(bytes)
     }
 }
 

@@ -8,66 +8,62 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use crate::stored::catalog::StoredCatalog;
 use crate::{Catalog, Fence, Keyspace, decode, encode};
 
-impl Catalog {
-    /// The value for [`crate::CATALOG_KEY`].
-    pub fn encode(&self) -> Bytes {
-        let Self {
-            version,
-            layout_version,
-            level,
-            topology,
-            keyspaces,
-            extras,
-            fences,
-            refounded,
-            feeds,
-        } = self.clone();
-        let keyspace = |(name, Keyspace { tolerance, result_ttl_ms, zones })| {
-            (name, (tolerance, result_ttl_ms, zones))
-        };
-        let fence = |Fence { zone, keyspace, catalog_version, is_settled }| {
-            (zone, keyspace, catalog_version, is_settled)
-        };
-        encode(&StoredCatalog {
-            version,
-            layout_version,
-            hosts: topology.nodes().filter_map(|it| Some((it.id, it.host_name.clone()?))).collect(),
-            topology: TopologyFile::from(topology).into(),
-            keyspaces: keyspaces.into_iter().map(keyspace).collect(),
-            extras,
-            fences: fences.into_iter().map(fence).collect(),
-            refounded,
-            level,
-            feeds,
-        })
-    }
+pub(crate) fn write(catalog: &Catalog) -> Bytes {
+    let Catalog {
+        version,
+        layout_version,
+        level,
+        topology,
+        keyspaces,
+        extras,
+        fences,
+        refounded,
+        feeds,
+    } = catalog.clone();
+    let keyspace = |(name, Keyspace { tolerance, result_ttl_ms, zones })| {
+        (name, (tolerance, result_ttl_ms, zones))
+    };
+    let fence = |Fence { zone, keyspace, catalog_version, is_settled }| {
+        (zone, keyspace, catalog_version, is_settled)
+    };
+    encode(&StoredCatalog {
+        version,
+        layout_version,
+        hosts: topology.nodes().filter_map(|it| Some((it.id, it.host_name.clone()?))).collect(),
+        topology: TopologyFile::from(topology).into(),
+        keyspaces: keyspaces.into_iter().map(keyspace).collect(),
+        extras,
+        fences: fences.into_iter().map(fence).collect(),
+        refounded,
+        level,
+        feeds,
+    })
+}
 
-    /// Reads what [`Self::encode`] wrote.
-    pub fn decode(bytes: &[u8]) -> Option<Self> {
-        let stored: StoredCatalog = decode(bytes).ok()?;
-        let mut file = TopologyFile::from(stored.topology);
-        file.nodes_mut().for_each(|node| node.host = stored.hosts.get(&node.id).cloned());
-        let keyspace = |(name, (tolerance, result_ttl_ms, zones))| {
-            (name, Keyspace { tolerance, result_ttl_ms, zones })
-        };
-        let fence = |(zone, keyspace, catalog_version, is_settled)| Fence {
-            zone,
-            keyspace,
-            catalog_version,
-            is_settled,
-        };
-        Some(Self {
-            version: stored.version,
-            layout_version: stored.layout_version,
-            level: stored.level,
-            topology: Topology::new(file).ok()?,
-            keyspaces: stored.keyspaces.into_iter().map(keyspace).collect(),
-            extras: stored.extras,
-            fences: stored.fences.into_iter().map(fence).collect(),
-            refounded: stored.refounded,
-            feeds: stored.feeds,
-        })
-    }
+pub(crate) fn read(bytes: &[u8]) -> Option<Catalog> {
+    let stored: StoredCatalog = decode(bytes).ok()?;
+    let mut file = TopologyFile::from(stored.topology);
+    file.nodes_mut().for_each(|node| node.host = stored.hosts.get(&node.id).cloned());
+    let keyspace = |(name, (tolerance, result_ttl_ms, zones))| {
+        (name, Keyspace { tolerance, result_ttl_ms, zones })
+    };
+    let fence = |(zone, keyspace, catalog_version, is_settled)| Fence {
+        zone,
+        keyspace,
+        catalog_version,
+        is_settled,
+    };
+    Some(Catalog {
+        version: stored.version,
+        layout_version: stored.layout_version,
+        level: stored.level,
+        topology: Topology::new(file).ok()?,
+        keyspaces: stored.keyspaces.into_iter().map(keyspace).collect(),
+        extras: stored.extras,
+        fences: stored.fences.into_iter().map(fence).collect(),
+        refounded: stored.refounded,
+        feeds: stored.feeds,
+    })
 }
 
 /// Inside a message it is a string of bytes, so that it can gain fields at its end there too.
