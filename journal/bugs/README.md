@@ -489,3 +489,4 @@ Checks that were wrong, too kind, or dependent on timing.
 - [`edgeward feed` and `edgeward timers` ended wrongly](how-a-consumer-command-ends.md).
 - [Players' watches stood still](watches-that-stood-still.md), and three smaller faults of the SDKs.
 - [The window turned a machine's pauses into failures](pauses-that-shut-the-window.md).
+- [Snapshots flooded their links, or stopped for minutes](snapshots-that-skipped-their-line.md).

@@ -133,8 +133,19 @@ pub enum Effect {
 pub struct Line {
     /// The node that it goes to.
     pub to: NodeId,
-    /// Whether a client or an election waits for it.
-    pub is_awaited: bool,
+    /// Who waits for it, which decides what its turns are charged to.
+    pub haste: Haste,
+}
+
+/// How soon a snapshot should have its turn.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Haste {
+    /// Nobody waits for it.
+    None,
+    /// A client or an election waits for it.
+    Awaited,
+    /// The same, and only its offer is to be sent. That needs no grant while a small allowance lasts.
+    Express,
 }
 
 /// A snapshot's place in the shard's queue, the least pressing first.

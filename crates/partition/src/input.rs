@@ -5,7 +5,7 @@ use edgeward_schema::{Handover, PreVote, SnapshotStep, Stretch};
 use edgeward_store::Version;
 use edgeward_topology::NodeId;
 
-use crate::effect::RequestKey;
+use crate::effect::{Line, RequestKey};
 use crate::priority::Priority;
 
 /// One event for [`crate::Partition::handle`].
@@ -73,8 +73,8 @@ pub enum Input<'a> {
     RoutineTurn,
     /// It may expire what is due.
     ExpiryTurn,
-    /// It may send this node an offer, or one piece of a snapshot.
-    SnapshotTurn(NodeId),
+    /// It may send an offer, or one piece of a snapshot, at this line's cost.
+    SnapshotTurn(Line),
 }
 
 /// What the directory said about a partition.

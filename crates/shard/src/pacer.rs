@@ -26,6 +26,11 @@ impl Pacer {
         Instant(self.busy_until.0.saturating_sub(self.burst.as_micros() as u64))
     }
 
+    /// Lets go of what it owes beyond `most`.
+    pub(crate) fn forgive(&mut self, now: Instant, most: Duration) {
+        self.busy_until = self.busy_until.min(now + most);
+    }
+
     /// Books a turn of this length, and says when it may begin.
     pub(crate) fn book(&mut self, now: Instant, cost: Duration) -> Instant {
         let turn = self.next_turn().max(now);

@@ -1,6 +1,5 @@
 """What the cases of overload share: a batched stream, bystanders' writes, and the nodes' figures."""
 
-import http.client
 import json
 import os
 import socket
@@ -83,16 +82,6 @@ class Bystanders:
             it.join()
         times_s = sorted(self.times_s)
         return self.failed, times_s[len(times_s) * 9 // 10], times_s[-1]
-
-
-def metric(rig: Rig, name: str) -> float:
-    """The sum over all running nodes."""
-    lines = []
-    for n in rig.procs:
-        link = http.client.HTTPConnection(rig.host, 15000 + n, timeout=20)
-        link.request("GET", "/metrics", headers={"authorization": f"Bearer {rig.token}"})
-        lines += link.getresponse().read().decode().splitlines()
-    return sum(float(it.split()[-1]) for it in lines if it.startswith(f"edgeward_{name}"))
 
 
 def cpu_s(rig: Rig, n: int) -> float:

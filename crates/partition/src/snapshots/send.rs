@@ -1,6 +1,9 @@
 //! The sender's side of a snapshot: it offers the head, and sends the pages that are asked for, one
 //! piece in each turn that the shard gives it.
 //!
+//! **Nothing leaves without a turn, and all that leaves is charged to the line that gave the turn.** A repeated offer
+//! brings no pages, unless they are very few, since most repeats are of offers that did arrive.
+//!
 //! A turn may have to wait for the disk. It is charged to the rates when it is given, by an
 //! estimate, so that the shard does not give out turns faster than their pieces may leave. Only one
 //! piece is read for each receiver at a time, and it leaves as soon as it has been read.
@@ -15,7 +18,7 @@ use edgeward_store::PageId;
 use edgeward_topology::NodeId;
 
 use super::timing::{CHECK_EVERY, OVERHEAD_BYTES, SENDER_GIVES_UP, pages_to_read};
-use crate::effect::{Effect, Line, Rank};
+use crate::effect::{Effect, Haste, Line, Rank};
 use crate::env::Env;
 use crate::priority::Priority;
 
@@ -31,7 +34,7 @@ pub(crate) struct Sender {
 struct Outgoing {
     to: Member,
     ballot: Ballot,
-    /// Whether a client or an election waits for it, so that it skips the queue if it is small.
+    /// Whether a client or an election waits for it.
     is_awaited: bool,
     /// When it was first wanted, which gives its place among those of its rank, and what was committed by then.
     since: (Instant, Slot),
@@ -39,16 +42,23 @@ struct Outgoing {
     outrun: u8,
     /// `None` until it has been offered.
     offer: Option<Offer>,
-    /// Whether it was given a turn that it has not used yet, because it waits for the disk.
-    has_turn: bool,
-    /// What has been charged to the rates for bytes that have not left yet.
-    prepaid: usize,
+    turn: Option<Turn>,
     wanted: VecDeque<PageId>,
     /// When the receiver asked for those, by its own clock.
     asked_us: u64,
     active_at: Instant,
     /// How it last joined the shard's queue, if it ever has.
     place: Option<(Line, Rank)>,
+}
+
+/// The last turn that a snapshot was given.
+#[derive(Clone, Copy)]
+struct Turn {
+    line: Line,
+    /// Whether it has yet to be used, because it waits for the disk.
+    is_unused: bool,
+    /// What has been charged for bytes that have not left yet.
+    prepaid: usize,
 }
 
 /// The sealed state that a receiver is being sent. Its pages stay in the engine meanwhile.
@@ -61,6 +71,8 @@ struct Offer {
     head: Option<Box<Snapshot>>,
     /// Whether the head is to be sent, once the pages that go with it have been read.
     is_head_due: bool,
+    /// Whether a first piece goes with it.
+    brings_pages: bool,
     has_left: bool,
     /// Whether the head may have been lost, and is to be sent again in the next turn.
     must_repeat: bool,
@@ -69,20 +81,27 @@ struct Offer {
 }
 
 impl Sender {
-    /// Lets the offer to `to` be made, or sends it one piece. The state takes about `size` bytes.
-    pub(crate) fn on_turn(&mut self, to: NodeId, replica: &Replica, size: usize, env: &mut Env) {
-        let Some(outgoing) = self.outgoing.iter_mut().find(|it| it.to.node == to) else { return };
+    /// Lets the offer to the line's node be made, or sends that one piece. The state takes about `size` bytes.
+    pub(crate) fn on_turn(&mut self, line: Line, replica: &Replica, size: usize, env: &mut Env) {
+        self.forget(|it| it.is_over(replica), env);
+        let is_its = |it: &&mut Outgoing| it.to.node == line.to && it.wants_turn();
+        let Some(outgoing) = self.outgoing.iter_mut().find(is_its) else { return };
+        let (piece, is_express) = (env.limits().piece_bytes, line.haste == Haste::Express);
         match &outgoing.offer {
-            _ if !outgoing.wants_turn() => {}
-            None => {
-                outgoing.charge(OVERHEAD_BYTES, env);
-                // The size may be twice too much.
-                outgoing.take_turn((size / 2).min(env.limits().piece_bytes), env);
+            None if is_express => {
+                outgoing.take_turn(line, if size <= piece { size } else { OVERHEAD_BYTES }, env);
             }
-            Some(offer) if offer.must_repeat => outgoing.repeat_offer(replica, env),
+            None => {
+                // The size may be twice too much.
+                outgoing.take_turn(line, (size / 2).min(piece), env);
+                outgoing.charge(OVERHEAD_BYTES, env);
+            }
+            Some(offer) if offer.must_repeat => outgoing.repeat_offer(line, replica, env),
+            // Its offer has been answered since it joined that line.
+            Some(_) if is_express => outgoing.ask_for_turn(replica, env),
             Some(offer) => {
-                let estimate = offer.size * outgoing.wanted.len() / offer.pages.len();
-                outgoing.take_turn(estimate.min(env.limits().piece_bytes), env);
+                let pages = outgoing.wanted.len().min(offer.piece_pages(env.limits()));
+                outgoing.take_turn(line, offer.size * pages / offer.pages.len(), env);
                 outgoing.send_piece(replica, env);
             }
         }
@@ -99,7 +118,6 @@ impl Sender {
     }
 
     /// A client now waits for the snapshot to `to`, which may be queued behind all that `to` missed.
-    /// The caller must have the partition flushed, which makes the offer.
     pub(crate) fn hurry(&mut self, to: NodeId, replica: &Replica, env: &mut Env) {
         for outgoing in self.outgoing.iter_mut().filter(|it| it.to.node == to && !it.is_awaited) {
             outgoing.is_awaited = true;
@@ -110,10 +128,7 @@ impl Sender {
     /// A disk may have been lost since the snapshots were queued, or their ballot may have ended.
     pub(crate) fn on_sweep(&mut self, replica: &Replica, env: &mut Env) {
         let (promised, view) = (replica.acceptor().promised(), env.view());
-        let is_stale = |it: &mut Outgoing| it.offer.is_none() && it.ballot != promised;
-        if self.outgoing.extract_if(.., is_stale).count() > 0 {
-            env.wake_now();
-        }
+        self.forget(|it| it.offer.is_none() && it.ballot < promised, env);
         let has_moved = |it: &&mut Outgoing| it.place != Some(it.place_now(replica, view));
         self.outgoing.iter_mut().filter(has_moved).for_each(|it| it.ask_for_turn(replica, env));
     }
@@ -129,17 +144,14 @@ impl Sender {
     /// Repeats the offers that these peers have not answered, or have forgotten in a restart. A
     /// receiver that has answered asks again for lost pieces by itself.
     pub(super) fn on_lost(&mut self, peers: &[NodeId], replica: &Replica, env: &mut Env) {
+        self.forget(|it| it.is_over(replica), env);
         for outgoing in self.outgoing.iter_mut().filter(|it| !it.has_arrived(replica)) {
             let Some(offer) = &mut outgoing.offer else { continue };
             let run_id = env.view().peers().run_id(outgoing.to.node);
             let is_answered = offer.answered_by.is_some() && offer.answered_by == run_id;
             if peers.contains(&outgoing.to.node) && offer.has_left && !is_answered {
-                // Thousands may be unanswered, and their pages would not fit in memory all at once.
                 offer.must_repeat = true;
-                match outgoing.is_awaited {
-                    true => outgoing.repeat_offer(replica, env),
-                    false => outgoing.ask_for_turn(replica, env),
-                }
+                outgoing.ask_for_turn(replica, env);
             }
             env.push(Effect::AwaitsAnswers);
         }
@@ -191,17 +203,13 @@ impl Sender {
             since,
             outrun,
             offer: None,
-            has_turn: false,
-            prepaid: 0,
+            turn: None,
             wanted: VecDeque::new(),
             asked_us: 0,
             active_at: env.now(),
             place: None,
         };
-        match is_awaited {
-            true => env.push(Effect::Flush),
-            false => new.ask_for_turn(replica, env),
-        }
+        new.ask_for_turn(replica, env);
         self.outgoing.retain(|other| other.to.node != to.node);
         self.outgoing.push(new);
     }
@@ -218,22 +226,27 @@ impl Sender {
         env: &mut Env,
     ) {
         for outgoing in self.outgoing.iter_mut().filter(|it| it.is_offer_due()) {
+            let turn = outgoing.turn.expect("it is due only in a turn");
+            // An express turn is for what was known to be small. It may have grown a little since.
+            let is_covered =
+                turn.line.haste != Haste::Express || size <= (2 * turn.prepaid).max(OVERHEAD_BYTES);
+            let brings_pages = is_covered && pages.len() <= env.limits().inline_pages;
             outgoing.offer = Some(Offer {
                 pages: pages.iter().copied().collect(),
                 size,
                 through: replica.acceptor().log().commit(),
                 head: None,
                 is_head_due: false,
+                brings_pages,
                 has_left: false,
                 must_repeat: false,
                 answered_by: None,
             });
             env.wake(env.now() + CHECK_EVERY);
-            (outgoing.has_turn, outgoing.active_at) = (false, env.now());
+            let inline = if brings_pages { size.min(env.limits().piece_bytes) } else { 0 };
+            outgoing.take_turn(turn.line, inline.max(head.len()), env);
+            outgoing.end_turn(env);
             replica.send_snapshot(outgoing.to, outgoing.ballot, head.clone(), env.outbox());
-            if !outgoing.is_awaited {
-                outgoing.pay(inline_bytes(pages.len(), size, env.limits()), env);
-            }
         }
     }
 
@@ -257,7 +270,9 @@ impl Sender {
         outgoing.wanted = pages.filter(|it| offer.pages.contains(it)).collect();
         (outgoing.asked_us, outgoing.active_at) = (asked_us, env.now());
         // The offer's turn has paid for a first piece, unless that went with the offer.
-        outgoing.has_turn |= is_first && outgoing.prepaid > 0 && !outgoing.wanted.is_empty();
+        if let Some(turn) = outgoing.turn.as_mut().filter(|it| it.line.haste != Haste::Express) {
+            turn.is_unused |= is_first && turn.prepaid > 0 && !outgoing.wanted.is_empty();
+        }
         outgoing.ask_for_turn(replica, env);
         // The piece that was being read may have become another.
         outgoing.send_piece(replica, env);
@@ -271,6 +286,12 @@ impl Sender {
         self.outgoing.extract_if(.., |it| it.is_silent(view)).map(|it| it.to.node).collect()
     }
 
+    fn forget(&mut self, is_useless: impl Fn(&Outgoing) -> bool, env: &mut Env) {
+        if self.outgoing.extract_if(.., |it| is_useless(it)).count() > 0 {
+            env.wake_now();
+        }
+    }
+
     fn outgoing_to(&mut self, to: Member) -> Option<&mut Outgoing> {
         self.outgoing.iter_mut().find(|outgoing| outgoing.to == to)
     }
@@ -278,12 +299,24 @@ impl Sender {
 
 impl Outgoing {
     fn is_offer_due(&self) -> bool {
-        self.offer.is_none() && (self.is_awaited || self.has_turn)
+        self.offer.is_none() && self.has_turn()
+    }
+
+    fn has_turn(&self) -> bool {
+        self.turn.is_some_and(|it| it.is_unused)
+    }
+
+    fn is_head_next(&self) -> bool {
+        self.offer.as_ref().is_none_or(|it| it.must_repeat)
     }
 
     fn wants_turn(&self) -> bool {
-        let is_head_queued = self.offer.as_ref().map_or(!self.is_awaited, |it| it.must_repeat);
-        !self.has_turn && (!self.wanted.is_empty() || is_head_queued)
+        !self.has_turn() && (!self.wanted.is_empty() || self.is_head_next())
+    }
+
+    /// Whether this node has stopped leading the ballot, or the candidate that it was for has begun to.
+    fn is_over(&self, replica: &Replica) -> bool {
+        replica.leader().is_none() && self.ballot <= replica.acceptor().log().stamp()
     }
 
     /// Whether its receiver has voted for all that was offered.
@@ -321,7 +354,12 @@ impl Outgoing {
             true => Rank::Candidate,
             false => Rank::Follower { priority, is_member, is_in_use },
         };
-        (Line { to: self.to.node, is_awaited: self.is_awaited }, rank)
+        let haste = match self.is_awaited {
+            true if self.is_head_next() => Haste::Express,
+            true => Haste::Awaited,
+            false => Haste::None,
+        };
+        (Line { to: self.to.node, haste }, rank)
     }
 
     fn ask_for_turn(&mut self, replica: &Replica, env: &mut Env) {
@@ -334,31 +372,46 @@ impl Outgoing {
     /// A snapshot that follows one which came too late mostly stands in for Accepts, which need no grant. If it were
     /// charged in full, a partition that is written faster than the grant could never catch up.
     fn charge(&self, bytes: usize, env: &mut Env) {
-        if let Some((line, _)) = self.place {
+        if let Some(Turn { line, .. }) = self.turn.filter(|_| bytes > 0) {
             let granted = bytes >> (2 * self.outrun.min(3));
             env.push(Effect::SnapshotCharge { line, bytes, granted });
         }
     }
 
-    fn take_turn(&mut self, estimate: usize, env: &mut Env) {
-        self.charge(estimate.saturating_sub(self.prepaid), env);
-        (self.has_turn, self.prepaid) = (true, self.prepaid.max(estimate));
+    fn take_turn(&mut self, line: Line, estimate: usize, env: &mut Env) {
+        let prepaid = self.turn.filter(|it| it.line == line).map_or(0, |it| it.prepaid);
+        self.turn = Some(Turn { line, is_unused: true, prepaid: prepaid.max(estimate) });
+        self.charge(estimate.saturating_sub(prepaid), env);
     }
 
-    fn pay(&mut self, bytes: usize, env: &mut Env) {
-        self.charge(bytes.saturating_sub(self.prepaid), env);
-        self.prepaid = self.prepaid.saturating_sub(bytes);
+    fn end_turn(&mut self, env: &mut Env) {
+        self.turn.iter_mut().for_each(|turn| turn.is_unused = false);
+        self.active_at = env.now();
+    }
+
+    /// The one way out, so that no byte goes uncharged.
+    fn send(&mut self, step: SnapshotStep, bytes: usize, env: &mut Env) {
+        let turn = self.turn.as_mut().expect("nothing is sent without a turn");
+        let unpaid = bytes.saturating_sub(turn.prepaid);
+        turn.prepaid = turn.prepaid.saturating_sub(bytes);
+        // What is granted stays in the lane of the marks that measure it.
+        let is_express = turn.line.haste == Haste::Express && bytes < env.limits().piece_bytes;
+        self.charge(unpaid, env);
+        env.push(Effect::SnapshotSent(bytes));
+        let lane = if is_express { Lane::Commit } else { Lane::Bulk };
+        env.send_snapshot_step(self.to.node, lane, step);
     }
 
     /// Sends the head again, unless the receiver has voted for the snapshot meanwhile.
-    fn repeat_offer(&mut self, replica: &Replica, env: &mut Env) {
+    fn repeat_offer(&mut self, line: Line, replica: &Replica, env: &mut Env) {
         let has_arrived = self.has_arrived(replica);
         let offer = self.offer.as_mut().expect("only an offer is repeated");
         offer.must_repeat = false;
         if !has_arrived {
             offer.is_head_due = true;
-            let bytes = OVERHEAD_BYTES + inline_bytes(offer.pages.len(), offer.size, env.limits());
-            self.charge(bytes, env);
+            offer.brings_pages &= offer.size <= OVERHEAD_BYTES;
+            self.turn = Some(Turn { line, is_unused: false, prepaid: 0 });
+            self.charge(OVERHEAD_BYTES, env);
             self.send_head(env);
         }
         self.ask_for_turn(replica, env);
@@ -367,32 +420,22 @@ impl Outgoing {
     /// Sends a head that is due, unless the pages that go with it are being read.
     fn send_head(&mut self, env: &mut Env) {
         let Some(offer) = self.offer.as_mut().filter(|it| it.is_head_due) else { return };
-        let inline = if offer.pages.len() <= env.limits().inline_pages {
-            offer.piece_pages(env.limits())
-        } else {
-            0
-        };
+        let inline = if offer.brings_pages { offer.piece_pages(env.limits()) } else { 0 };
         let Some(mut pages) = env.read_pages(offer.pages.iter().take(inline)) else { return };
         let snapshot = offer.head.clone().expect("it is due only once it has been released");
         let bytes = cut_to_piece(&mut pages, snapshot.image.len(), env.limits());
-        let lane = if self.is_awaited && bytes < env.limits().piece_bytes {
-            Lane::Commit
-        } else {
-            Lane::Bulk
-        };
         if !offer.has_left {
             self.active_at = env.now();
         }
         // A receiver that has restarted has another clock.
         (offer.is_head_due, offer.has_left, self.asked_us) = (false, true, 0);
-        env.push(Effect::SnapshotSent(bytes));
         env.push(Effect::AwaitsAnswers);
-        env.send_snapshot_step(self.to.node, lane, SnapshotStep::Offer { snapshot, pages });
+        self.send(SnapshotStep::Offer { snapshot, pages }, bytes, env);
     }
 
     /// Uses its turn and asks for the next, unless it has none or the piece is being read.
     fn send_piece(&mut self, replica: &Replica, env: &mut Env) {
-        let Some(offer) = self.offer.as_ref().filter(|_| self.has_turn) else { return };
+        let Some(offer) = self.offer.as_ref().filter(|_| self.has_turn()) else { return };
         let Some(mut pages) =
             env.read_pages(self.wanted.iter().take(offer.piece_pages(env.limits())))
         else {
@@ -400,10 +443,8 @@ impl Outgoing {
         };
         let bytes = cut_to_piece(&mut pages, 0, env.limits());
         self.wanted.drain(..pages.len());
-        (self.has_turn, self.active_at) = (false, env.now());
-        self.pay(bytes, env);
-        env.push(Effect::SnapshotSent(bytes));
-        env.send_snapshot_step(self.to.node, Lane::Bulk, SnapshotStep::Pages(pages));
+        self.end_turn(env);
+        self.send(SnapshotStep::Pages(pages), bytes, env);
         self.ask_for_turn(replica, env);
     }
 }
@@ -412,11 +453,6 @@ impl Offer {
     fn piece_pages(&self, limits: &Limits) -> usize {
         pages_to_read(limits.piece_bytes, self.size, self.pages.len())
     }
-}
-
-/// How much of a state goes with its offer. The other pages are charged for when they are sent.
-fn inline_bytes(pages: usize, size: usize, limits: &Limits) -> usize {
-    if pages <= limits.inline_pages { size.min(limits.piece_bytes) } else { 0 }
 }
 
 /// Drops the pages after the one that fills a message which has `bytes` already. Returns its size.

@@ -3,8 +3,8 @@
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
-use edgeward_partition::{Effect, Input, Item, Partition, StoredRecord};
-use edgeward_paxos::{Configuration, Floor, Message};
+use edgeward_partition::{Effect, Haste, Input, Item, Line, Partition, StoredRecord};
+use edgeward_paxos::{Ballot, Configuration, Floor, Message};
 use edgeward_schema::{PeerMessage, PreVote, Row, SnapshotStep, decode};
 use edgeward_store::{PageId, State};
 use edgeward_topology::NodeId;
@@ -12,7 +12,7 @@ use edgeward_topology::NodeId;
 use crate::group::{ALL, Group, start_pre_vote};
 use crate::host::{Host, member};
 
-const TURN: Input = Input::SnapshotTurn(NodeId(2));
+const TURN: Input = Input::SnapshotTurn(Line { to: NodeId(2), haste: Haste::None });
 const VALUE_BYTES: usize = 64 << 10;
 const PIECE_BYTES: usize = 256 << 10;
 
@@ -336,10 +336,29 @@ fn an_offer_that_was_lost_waits_for_another_turn() {
     assert!(take_steps(leader).is_empty(), "thousands of partitions would do so at once");
     assert!(leader.effects.iter().any(|it| matches!(it, Effect::WantsSnapshotTurn(..))));
     let offer = turn(&mut group);
-    assert!(charged(&group.hosts[0]) > 3 * VALUE_BYTES);
+    assert!(matches!(&offer, SnapshotStep::Offer { pages, .. } if pages.is_empty()));
     give_offer(&mut group, offer);
+    group.settle(&ALL);
+    let piece = turn(&mut group);
+    assert!(charged(&group.hosts[0]) > 3 * VALUE_BYTES);
+    group.hosts[2].handle(Input::Snapshot(member(0), piece));
     finish_flush(&mut group);
     assert_eq!(group.commit(2), group.commit(0));
+}
+
+#[test]
+fn a_leader_that_has_been_outbid_repeats_no_offer() {
+    let mut group = behind(0, 3);
+    turn(&mut group);
+    let leader = &mut group.hosts[0];
+    let ballot = leader.partition.replica().acceptor().promised();
+    let promised = Ballot { round: ballot.round + 1, candidate: member(1), ..ballot };
+    let floor = Box::new(leader.partition.replica().acceptor().intents().floor().clone());
+    leader.handle(Input::Message(member(1), Message::Refused { promised, floor }));
+    assert!(leader.partition.replica().leader().is_none());
+    leader.effects.clear();
+    leader.handle(Input::Lost(&[NodeId(2)]));
+    assert!(!leader.effects.iter().any(|it| matches!(it, Effect::WantsSnapshotTurn(..))));
 }
 
 #[test]
