@@ -156,6 +156,11 @@ impl Leader {
         self.follower(member).is_some_and(|follower| follower.joined && follower.matched >= slot)
     }
 
+    /// Whether `member` has said that its state is damaged.
+    pub fn is_damaged(&self, member: Member) -> bool {
+        self.follower(member).is_some_and(|follower| !follower.has_state)
+    }
+
     /// Whether `member` has its state and all that the leader inherited, and is known to have lost nothing
     /// that was committed since.
     pub fn keeps_up(&self, member: Member) -> bool {

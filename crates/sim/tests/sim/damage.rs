@@ -47,6 +47,21 @@ pub(crate) fn scan(
     Ok(cluster.ask(node, partition, scan)?.is_ok())
 }
 
+/// It would drop the handoff, and leave the partition with no leader to mend it.
+#[test]
+fn a_move_to_a_damaged_member_waits_for_its_repair() -> Result<(), Violation> {
+    let (mut cluster, member) = (saved()?, NODES[1]);
+    let elections = cluster.tally().get(Rare::Reelected);
+    cluster.rot(member, 0, true);
+    (0..2).try_for_each(|_| cluster.put(0))?;
+    cluster.wait_until(|it| it.replica(member, 0).is_some_and(|it| !it.acceptor().has_state()))?;
+    cluster.put(0)?;
+    assert!(!cluster.replica(member, 0).expect("it is a member").acceptor().has_state());
+    cluster.move_to(0, member)?;
+    assert_eq!(cluster.tally().get(Rare::Reelected), elections);
+    cluster.finish()
+}
+
 /// Has `node` lead the partition and read it, and then serve it from its own disk once it is repaired.
 fn check_is_repaired(
     cluster: &mut Cluster,
