@@ -173,7 +173,10 @@ fn leaders_floor_in<'a>(input: &'a Input) -> Option<&'a Floor> {
             it.introduction.as_ref()?.intents.as_ref()?.floor()
         }
         Input::Message(_, Message::Snapshot(snapshot))
-        | Input::Snapshot(_, SnapshotStep::Offer { snapshot, .. }) => snapshot.intents.floor(),
+        | Input::Snapshot(
+            _,
+            SnapshotStep::Offer { snapshot, .. } | SnapshotStep::Outline { snapshot, .. },
+        ) => snapshot.intents.floor(),
         Input::Message(_, Message::Declare { intents, .. }) => intents.floor(),
         Input::Message(_, Message::Handoff(handoff)) => handoff.intents.floor(),
         Input::Message(_, Message::Collect(floor)) => floor,

@@ -56,6 +56,11 @@ impl Level {
         self >= Self::FIFTH
     }
 
+    /// Whether a snapshot's head may be sent in slices.
+    pub fn slices_heads(self) -> bool {
+        self >= Self::FIFTH
+    }
+
     /// Whether backups are of format 7, which `bf22d2d2` cannot read.
     pub fn dates_backups(self) -> bool {
         self >= Self::FIFTH

@@ -6,6 +6,7 @@
 
 mod receive;
 mod send;
+mod slices;
 mod timing;
 
 use std::collections::BTreeSet;
@@ -113,7 +114,7 @@ impl Snapshots {
     ) -> Option<(Member, Box<Snapshot>)> {
         match step {
             // Paxos refuses or acknowledges this one without looking at its pages.
-            SnapshotStep::Offer { snapshot, .. }
+            SnapshotStep::Offer { snapshot, .. } | SnapshotStep::Outline { snapshot, .. }
                 if !is_needed(&snapshot, replica) && !repairs(&snapshot, content, replica) =>
             {
                 return Some((from, snapshot));
@@ -121,6 +122,11 @@ impl Snapshots {
             SnapshotStep::Offer { snapshot, pages } => {
                 self.begin_receiving(from, snapshot, replica, env)?;
                 self.take_offered_pages(pages, content, replica, env);
+            }
+            SnapshotStep::Outline { snapshot, slices } => {
+                let earlier = self.give_way_to(&snapshot, env)?;
+                let incoming = Incoming::outlined((from, snapshot), slices, earlier, env.now());
+                self.active().incoming = Some(incoming);
             }
             SnapshotStep::Pages(pages) => {
                 let Active { incoming, spare, .. } = self.0.as_deref_mut()?;
@@ -131,7 +137,10 @@ impl Snapshots {
                 return None;
             }
         }
-        self.finish_or_ask(content, replica, env)
+        match self.0.as_mut()?.incoming.as_mut()?.joined() {
+            Some((from, offer)) => self.on_step(from, offer, content, replica, env),
+            None => self.finish_or_ask(content, replica, env),
+        }
     }
 
     /// Repeats the offers and the questions that these peers have not answered.
@@ -262,15 +271,22 @@ impl Snapshots {
         env: &mut Env,
     ) -> Option<()> {
         let state = State::open(&new.image).ok()?;
-        let incoming = &mut self.active().incoming;
-        if incoming.as_ref().is_some_and(|under_way| under_way.is_newer_than(&new)) {
-            return None;
-        }
+        let earlier = self.give_way_to(&new, env)?;
         let is_logged =
             is_pressing(&new, &state, replica, env) || env.view().catalog().level < Level::FOURTH;
-        *incoming = Some(Incoming::new((from, new), &state, is_logged, incoming.take(), env.now()));
-        env.wake(env.now() + CHECK_EVERY);
+        let incoming = Incoming::new((from, new), &state, is_logged, earlier, env.now());
+        self.active().incoming = Some(incoming);
         Some(())
+    }
+
+    /// Takes out the snapshot that is arriving, if any. `None` if that is newer.
+    fn give_way_to(&mut self, new: &Snapshot, env: &mut Env) -> Option<Option<Incoming>> {
+        let incoming = &mut self.active().incoming;
+        if incoming.as_ref().is_some_and(|under_way| under_way.is_newer_than(new)) {
+            return None;
+        }
+        env.wake(env.now() + CHECK_EVERY);
+        Some(incoming.take())
     }
 
     /// An older state, or a snapshot that was given up, shares most of its pages with the new one.

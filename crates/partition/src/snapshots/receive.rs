@@ -10,6 +10,7 @@ use edgeward_schema::{Lane, SnapshotStep};
 use edgeward_store::{PageId, State};
 use edgeward_topology::NodeId;
 
+use super::slices::Slices;
 use super::timing::{CHECK_EVERY, RECEIVER_GIVES_UP, SENDER_GIVES_UP, pages_to_read};
 use crate::content::Content;
 use crate::effect::Effect;
@@ -25,6 +26,8 @@ const FLUSH_POLL: Duration = ms(100);
 pub(super) struct Incoming {
     from: Member,
     snapshot: Box<Snapshot>,
+    /// Until its head is whole. Meanwhile `missing` has the head's slices, and no pages.
+    slices: Option<Slices>,
     missing: BTreeSet<PageId>,
     /// Pages that are not taken yet, but need not be asked for.
     on_disk: Vec<PageId>,
@@ -51,29 +54,58 @@ enum Unlogged {
 impl Incoming {
     /// The pages that arrived for an `earlier` snapshot count for this one too.
     pub(super) fn new(
-        (from, snapshot): (Member, Box<Snapshot>),
+        offer: (Member, Box<Snapshot>),
         state: &State,
         is_logged: bool,
         earlier: Option<Self>,
         now: Instant,
     ) -> Self {
-        let unlogged = earlier.as_ref().map_or(Unlogged::None, |earlier| earlier.unlogged);
-        let arrived = earlier.map(|earlier| earlier.arrived).unwrap_or_default();
-        let pages = state.page_ids();
+        let (this, pages) = (Self::after(earlier, offer, now), state.page_ids());
         let batch_pages = pages_to_read(REUSE_BYTES, state.snapshot_bytes() as usize, pages.len());
-        let missing = pages.into_iter().filter(|page| !arrived.contains(page)).collect();
+        let missing = pages.into_iter().filter(|page| !this.arrived.contains(page)).collect();
+        Self { missing, batch_pages, is_logged, ..this }
+    }
+
+    /// Likewise for one whose head comes in slices with these names.
+    pub(super) fn outlined(
+        offer: (Member, Box<Snapshot>),
+        names: Vec<PageId>,
+        mut earlier: Option<Self>,
+        now: Instant,
+    ) -> Self {
+        let kept = earlier.as_mut().and_then(|it| it.slices.take());
+        let slices = Slices::awaiting(names, kept.unwrap_or_default());
+        let missing = slices.missing().collect();
+        Self { missing, slices: Some(slices), ..Self::after(earlier, offer, now) }
+    }
+
+    fn after(
+        earlier: Option<Self>,
+        (from, snapshot): (Member, Box<Snapshot>),
+        now: Instant,
+    ) -> Self {
         Self {
             from,
             snapshot,
-            missing,
+            slices: None,
+            missing: BTreeSet::new(),
             on_disk: Vec::new(),
-            batch_pages,
-            arrived,
+            batch_pages: 0,
+            unlogged: earlier.as_ref().map_or(Unlogged::None, |earlier| earlier.unlogged),
+            arrived: earlier.map(|earlier| earlier.arrived).unwrap_or_default(),
             awaited: 0,
             active_at: now,
-            is_logged,
-            unlogged,
+            is_logged: false,
         }
+    }
+
+    /// The offer that an outline stood for, once its head is whole. It is given only once.
+    pub(super) fn joined(&mut self) -> Option<(Member, SnapshotStep)> {
+        let slices =
+            self.slices.as_mut().filter(|it| self.missing.is_empty() && !it.order().is_empty());
+        let image = std::mem::take(slices?).join()?;
+        let snapshot = Box::new(Snapshot { image, ..(*self.snapshot).clone() });
+        Some((self.from, SnapshotStep::Offer { snapshot, pages: Vec::new() }))
     }
 
     pub(super) fn is_newer_than(&self, other: &Snapshot) -> bool {
@@ -99,7 +131,7 @@ impl Incoming {
 
     /// Whether it has every page.
     pub(super) fn is_complete(&self) -> bool {
-        !self.lacks_pages() && !self.has_pages_to_reuse()
+        self.slices.is_none() && !self.lacks_pages() && !self.has_pages_to_reuse()
     }
 
     pub(super) fn needs_flush(&self) -> bool {
@@ -138,8 +170,9 @@ impl Incoming {
         content: &mut Content,
         env: &mut Env,
     ) -> Vec<PageId> {
+        let before = self.missing.len();
         let taken = self.store(pages, content, env);
-        self.awaited = self.awaited.saturating_sub(taken.len());
+        self.awaited = self.awaited.saturating_sub(before - self.missing.len());
         taken
     }
 
@@ -186,8 +219,12 @@ impl Incoming {
         let mut taken = Vec::new();
         for page in pages {
             let Some(id) = self.missing.take(&PageId::of(&page)) else { continue };
-            self.arrived.insert(id);
             self.active_at = env.now();
+            if let Some(slices) = &mut self.slices {
+                slices.add(id, page);
+                continue;
+            }
+            self.arrived.insert(id);
             if self.is_logged {
                 content.append(StoredRecord::Page(page.clone()), env);
             }

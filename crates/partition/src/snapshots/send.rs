@@ -17,6 +17,7 @@ use edgeward_schema::{Lane, SnapshotStep};
 use edgeward_store::PageId;
 use edgeward_topology::NodeId;
 
+use super::slices::Slices;
 use super::timing::{CHECK_EVERY, OVERHEAD_BYTES, SENDER_GIVES_UP, pages_to_read};
 use crate::effect::{Effect, Haste, Line, Rank};
 use crate::env::Env;
@@ -69,6 +70,8 @@ struct Offer {
     through: Slot,
     /// `None` until the outbox releases it.
     head: Option<Box<Snapshot>>,
+    /// Only of a head that is too large for its offer.
+    slices: Option<Slices>,
     /// Whether the head is to be sent, once the pages that go with it have been read.
     is_head_due: bool,
     /// Whether a first piece goes with it.
@@ -101,7 +104,9 @@ impl Sender {
             Some(_) if is_express => outgoing.ask_for_turn(replica, env),
             Some(offer) => {
                 let pages = outgoing.wanted.len().min(offer.piece_pages(env.limits()));
-                outgoing.take_turn(line, offer.size * pages / offer.pages.len(), env);
+                let slice = offer.slice(outgoing.wanted.front()).map(Bytes::len);
+                let estimate = slice.unwrap_or_else(|| offer.size * pages / offer.pages.len());
+                outgoing.take_turn(line, estimate, env);
                 outgoing.send_piece(replica, env);
             }
         }
@@ -231,11 +236,14 @@ impl Sender {
             let is_covered =
                 turn.line.haste != Haste::Express || size <= (2 * turn.prepaid).max(OVERHEAD_BYTES);
             let brings_pages = is_covered && pages.len() <= env.limits().inline_pages;
+            let piece = env.limits().piece_bytes;
+            let is_sliced = head.len() > piece && env.view().catalog().level.slices_heads();
             outgoing.offer = Some(Offer {
                 pages: pages.iter().copied().collect(),
                 size,
                 through: replica.acceptor().log().commit(),
                 head: None,
+                slices: is_sliced.then(|| Slices::cut(head, piece)),
                 is_head_due: false,
                 brings_pages,
                 has_left: false,
@@ -243,8 +251,7 @@ impl Sender {
                 answered_by: None,
             });
             env.wake(env.now() + CHECK_EVERY);
-            let inline = if brings_pages { size.min(env.limits().piece_bytes) } else { 0 };
-            outgoing.take_turn(turn.line, inline.max(head.len()), env);
+            outgoing.take_turn(turn.line, if brings_pages { size.min(piece) } else { 0 }, env);
             outgoing.end_turn(env);
             replica.send_snapshot(outgoing.to, outgoing.ballot, head.clone(), env.outbox());
         }
@@ -267,7 +274,9 @@ impl Sender {
         offer.must_repeat = false;
         offer.answered_by = env.view().peers().run_id(from.node);
         let pages = pages.into_iter().take(env.limits().window_pages);
-        outgoing.wanted = pages.filter(|it| offer.pages.contains(it)).collect();
+        outgoing.wanted = pages
+            .filter(|it| offer.pages.contains(it) || offer.slice(Some(it)).is_some())
+            .collect();
         (outgoing.asked_us, outgoing.active_at) = (asked_us, env.now());
         // The offer's turn has paid for a first piece, unless that went with the offer.
         if let Some(turn) = outgoing.turn.as_mut().filter(|it| it.line.haste != Haste::Express) {
@@ -420,27 +429,23 @@ impl Outgoing {
     /// Sends a head that is due, unless the pages that go with it are being read.
     fn send_head(&mut self, env: &mut Env) {
         let Some(offer) = self.offer.as_mut().filter(|it| it.is_head_due) else { return };
-        let inline = if offer.brings_pages { offer.piece_pages(env.limits()) } else { 0 };
-        let Some(mut pages) = env.read_pages(offer.pages.iter().take(inline)) else { return };
-        let snapshot = offer.head.clone().expect("it is due only once it has been released");
-        let bytes = cut_to_piece(&mut pages, snapshot.image.len(), env.limits());
+        let Some((step, bytes)) = offer.first_step(env) else { return };
         if !offer.has_left {
             self.active_at = env.now();
         }
         // A receiver that has restarted has another clock.
         (offer.is_head_due, offer.has_left, self.asked_us) = (false, true, 0);
         env.push(Effect::AwaitsAnswers);
-        self.send(SnapshotStep::Offer { snapshot, pages }, bytes, env);
+        self.send(step, bytes, env);
     }
 
     /// Uses its turn and asks for the next, unless it has none or the piece is being read.
     fn send_piece(&mut self, replica: &Replica, env: &mut Env) {
         let Some(offer) = self.offer.as_ref().filter(|_| self.has_turn()) else { return };
-        let Some(mut pages) =
-            env.read_pages(self.wanted.iter().take(offer.piece_pages(env.limits())))
-        else {
-            return;
-        };
+        let pages = self.wanted.iter().take_while(|it| offer.pages.contains(it));
+        let slice = offer.slice(self.wanted.front()).map(|it| vec![it.clone()]);
+        let read = || env.read_pages(pages.take(offer.piece_pages(env.limits())));
+        let Some(mut pages) = slice.or_else(read) else { return };
         let bytes = cut_to_piece(&mut pages, 0, env.limits());
         self.wanted.drain(..pages.len());
         self.end_turn(env);
@@ -450,6 +455,24 @@ impl Outgoing {
 }
 
 impl Offer {
+    /// The message that offers it, and its size. `None` while the pages that go with that are being read.
+    fn first_step(&self, env: &mut Env) -> Option<(SnapshotStep, usize)> {
+        let mut snapshot = self.head.clone().expect("it is due only once it has been released");
+        if let Some(slices) = self.slices.as_ref().map(|it| it.order().to_vec()) {
+            let bytes = size_of_val(&slices[..]);
+            snapshot.image = Bytes::new();
+            return Some((SnapshotStep::Outline { snapshot, slices }, bytes));
+        }
+        let inline = if self.brings_pages { self.piece_pages(env.limits()) } else { 0 };
+        let mut pages = env.read_pages(self.pages.iter().take(inline))?;
+        let bytes = cut_to_piece(&mut pages, snapshot.image.len(), env.limits());
+        Some((SnapshotStep::Offer { snapshot, pages }, bytes))
+    }
+
+    fn slice(&self, id: Option<&PageId>) -> Option<&Bytes> {
+        self.slices.as_ref()?.get(id?)
+    }
+
     fn piece_pages(&self, limits: &Limits) -> usize {
         pages_to_read(limits.piece_bytes, self.size, self.pages.len())
     }

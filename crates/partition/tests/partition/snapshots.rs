@@ -375,3 +375,46 @@ fn a_candidate_does_not_wait_for_a_snapshot_that_the_failed_leader_left_unfinish
     asker.wait(3000);
     assert!(!asker.partition.replica().is_candidate());
 }
+
+fn behind_with_large_head(level: u32) -> Group {
+    let mut group = Group::new();
+    group.hosts.iter_mut().for_each(|host| host.set_level(level));
+    // Each leaf has three such keys at most, and the head has the whole first key of each.
+    (0..2000).for_each(|it| group.write(&format!("{it:p>1024}"), 8000, &ALL[..2]));
+    behind_after(group, 0, 0)
+}
+
+#[test]
+fn a_large_head_is_sent_in_pieces_and_outlasts_their_loss() {
+    let mut group = behind_with_large_head(5);
+    let outline = turn(&mut group);
+    assert!(matches!(&outline, SnapshotStep::Outline { slices, .. } if slices.len() > 2));
+    give_offer(&mut group, outline);
+    for number in 0..1000 {
+        group.settle(&ALL);
+        group.hosts[0].handle(TURN);
+        group.hosts[0].finish_all_reads();
+        let Some(step) = take_steps(&mut group.hosts[0]).pop() else { break };
+        let SnapshotStep::Pages(pages) = &step else { panic!("it has been offered") };
+        assert!(pages.iter().map(Bytes::len).sum::<usize>() < PIECE_BYTES + VALUE_BYTES);
+        let lost = Input::Lost(&[NodeId(0)]);
+        group.hosts[2].handle(if number % 7 == 1 {
+            lost
+        } else {
+            Input::Snapshot(member(0), step)
+        });
+    }
+    finish_flush(&mut group);
+    assert_eq!(group.commit(2), group.commit(0));
+}
+
+mod known_issues {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "it grows with the partition")]
+    fn a_large_head_is_sent_in_pieces_at_level_4() {
+        let offer = turn(&mut behind_with_large_head(4));
+        assert!(matches!(offer, SnapshotStep::Outline { .. }), "it grows with the partition");
+    }
+}

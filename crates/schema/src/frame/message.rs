@@ -227,7 +227,9 @@ impl PeerMessage {
             Self::Rounds(rounds) => 40 * rounds.entries().len(),
             Self::SnapshotStep(_, step) => match &**step {
                 SnapshotStep::Offer { snapshot, pages } => snapshot.image.len() + sum(pages),
-                SnapshotStep::Want { pages, .. } => 20 * pages.len(),
+                SnapshotStep::Want { pages, .. } | SnapshotStep::Outline { slices: pages, .. } => {
+                    20 * pages.len()
+                }
                 SnapshotStep::Pages(pages) => sum(pages),
             },
             Self::Cohort(bulk) => bulk.size(),

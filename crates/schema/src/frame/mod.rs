@@ -78,7 +78,7 @@ impl Frame {
 
     /// Whether it starts a snapshot, for traces.
     pub fn has_offer(&self) -> bool {
-        self.snapshot_steps().any(|step| matches!(step, SnapshotStep::Offer { .. }))
+        self.snapshot_steps().any(|step| step.offered().is_some())
     }
 
     /// Whether it carries on a snapshot that did not fit in its offer, for traces.

@@ -21,6 +21,11 @@ pub enum SnapshotStep {
         asked_us: u64,
     },
     Pages(Vec<Bytes>),
+    /// An offer whose head is too large to go with it, and is left empty. Its slices are asked for like pages. It needs level 5.
+    Outline {
+        snapshot: Box<Snapshot>,
+        slices: Vec<PageId>,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -88,8 +93,13 @@ pub struct Stretch {
 impl SnapshotStep {
     /// The floor with which a node that has no record of the partition can take part.
     pub fn floor(&self) -> Option<&Floor> {
+        self.offered().map(|snapshot| snapshot.intents.floor())
+    }
+
+    /// The snapshot that it begins, if any.
+    pub fn offered(&self) -> Option<&Snapshot> {
         match self {
-            Self::Offer { snapshot, .. } => Some(snapshot.intents.floor()),
+            Self::Offer { snapshot, .. } | Self::Outline { snapshot, .. } => Some(snapshot),
             Self::Want { .. } | Self::Pages(_) => None,
         }
     }

@@ -84,7 +84,7 @@ pub(crate) fn takes_messages(disk: &Disk, view: View) -> bool {
 pub(super) fn needs_room(step: &SnapshotStep, was_held: bool) -> bool {
     match step {
         SnapshotStep::Want { .. } => false,
-        SnapshotStep::Offer { .. } => !was_held,
+        SnapshotStep::Offer { .. } | SnapshotStep::Outline { .. } => !was_held,
         SnapshotStep::Pages(_) => true,
     }
 }

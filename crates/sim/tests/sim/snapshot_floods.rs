@@ -1,5 +1,6 @@
 //! A thousand partitions on links with bounded queues: their snapshots are sent about once, whatever is lost.
 
+use edgeward_node::Phase;
 use edgeward_sim::{Cluster, Harm, Plan, Rare, Violation, Way};
 use edgeward_store::{Action, Transaction, Write};
 use edgeward_topology::{NodeId, Tolerance};
@@ -18,21 +19,22 @@ fn start(nodes: usize) -> Result<Cluster, Violation> {
     cluster.put(0)?;
     cluster.move_to(0, LEADER)?;
     cluster.settle()?;
-    for partition in 1..PARTITIONS {
-        cluster.try_put(LEADER, partition)?.expect("nothing is amiss");
-    }
+    fill(&mut cluster, 1)?;
     cluster.settle()?;
     cluster.limit_links(LINK_BYTES_PER_SECOND);
     Ok(cluster)
 }
 
-fn fill(cluster: &mut Cluster) -> Result<(), Violation> {
+fn fill(cluster: &mut Cluster, value_bytes: usize) -> Result<(), Violation> {
     for partition in 0..PARTITIONS {
-        let value = vec![b'.'; VALUE_BYTES].into();
+        let value = vec![b'.'; value_bytes].into();
         let actions = vec![Action::Put { key: "k00".into(), value, ttl_ms: None }];
         let write =
             cluster.identify(&Write::Transaction(Transaction { conditions: vec![], actions }));
-        cluster.ask(LEADER, partition, write)?.expect("a quorum is up");
+        cluster.start_asking(LEADER, partition, write);
+        if (partition + 1) % 50 == 0 {
+            cluster.wait_until(Cluster::are_clients_idle)?;
+        }
     }
     Ok(())
 }
@@ -60,7 +62,7 @@ fn move_all(mut cluster: Cluster, to: NodeId, meddle: fn(&mut Cluster)) -> Resul
 
 fn filled_beside_a_spare_node() -> Result<Cluster, Violation> {
     let mut cluster = start(4)?;
-    fill(&mut cluster)?;
+    fill(&mut cluster, VALUE_BYTES)?;
     cluster.await_checkpoint(LEADER)?;
     Ok(cluster)
 }
@@ -75,4 +77,17 @@ fn short_cuts_during_moves_have_little_sent_again() -> Result<(), Violation> {
     move_all(filled_beside_a_spare_node()?, NodeId(3), |cluster| {
         cluster.inflict_for(Harm::Cut(NodeId(3).into(), Way::Both).on(LEADER), 20);
     })
+}
+
+#[test]
+fn moves_to_a_member_that_is_catching_up_do_not_stop_its_snapshots() -> Result<(), Violation> {
+    let (mut cluster, absent) = (start(3)?, NodeId(2));
+    cluster.inflict(Harm::Kill.on(absent));
+    fill(&mut cluster, VALUE_BYTES)?;
+    cluster.await_checkpoint(LEADER)?;
+    cluster.heal();
+    let before = snapshot_bytes(&cluster);
+    cluster.wait_until(|it| snapshot_bytes(it) > before)?;
+    cluster.wait_until(|it| it.node(absent).is_some_and(|it| *it.phase() == Phase::Serving))?;
+    move_all(cluster, absent, |_| {})
 }

@@ -219,6 +219,10 @@ impl Keys {
         }
         if let Some(old) = old {
             self.forget(index, key, &old, pager)?;
+            // The head has a key for each leaf, and every save writes all of it.
+            if old.value_size > 2 * new.value.len() && !overfull {
+                return self.merge_if_sparse(index, pager);
+            }
         }
         if overfull { self.split(index, pager) } else { Ok(()) }
     }

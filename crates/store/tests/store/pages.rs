@@ -145,3 +145,13 @@ fn a_snapshots_size_counts_the_changes_that_are_kept_for_watchers() {
     let estimate = replica.state.snapshot_bytes() as usize;
     assert!(estimate.abs_diff(sent) < sent / 10, "{estimate} for {sent}");
 }
+
+#[test]
+fn values_that_shrink_leave_no_large_head() {
+    let (mut replica, key) = (Replica::new(), |number: usize| format!("{number:p>1024}"));
+    for value in ["x".repeat(8000), "done".into()] {
+        (0..600).for_each(|it| _ = replica.act([put(&key(it), value.clone())]));
+    }
+    let head = replica.seal().head.len();
+    assert!(head < 600 * 1024 / 10, "the head takes {head} bytes");
+}
