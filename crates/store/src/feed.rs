@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use crate::codec::{Cursor, Encode};
 use crate::deadline::Deadline;
 pub use crate::feed_terms::{Author, GroupId, Owed, Point, Position, Terms, Update};
-use crate::history::{Order, decode_edits};
+use crate::history::{Order, count_edits, decode_edits};
 use crate::{Edit, Item, Version};
 
 /// What a partition keeps for its groups.
@@ -229,9 +229,17 @@ impl Stretch {
 
     /// How many records it has.
     pub fn count(&self) -> usize {
+        self.stored().count() + usize::from(self.gap.is_some()) + usize::from(self.page.is_some())
+    }
+
+    /// The edits beyond the first of each record. Each takes a few bytes here, and far more work to hand out.
+    pub fn further_edits(&self) -> usize {
+        self.stored().filter_map(further_edits).sum()
+    }
+
+    fn stored(&self) -> impl Iterator<Item = &[u8]> {
         let mut changes = Cursor(&self.changes);
-        let changes = std::iter::from_fn(|| Point::read(&mut changes).and(changes.string()));
-        changes.count() + usize::from(self.gap.is_some()) + usize::from(self.page.is_some())
+        std::iter::from_fn(move || Point::read(&mut changes).and(changes.string()))
     }
 
     /// In order. `None` if they are malformed.
@@ -278,13 +286,38 @@ pub fn position_before(rest: &[Record], point: Point, through: &Position) -> Pos
     Position { point, owed: owed.unwrap_or_else(|| through.owed.clone()) }
 }
 
+/// A record's fields, as they are stored.
+struct Stored<'a> {
+    held_for: u64,
+    time_ms: u64,
+    settings: SettingsView<'a>,
+    author: &'a [u8],
+    old_values: &'a [u8],
+    provisional: &'a [u8],
+    edits: &'a [u8],
+}
+
+impl<'a> Stored<'a> {
+    fn read(bytes: &'a [u8]) -> Option<Self> {
+        let mut rest = Cursor(bytes);
+        let held_for = if rest.byte()? & WAS_HELD == 0 { 0 } else { rest.number()? };
+        let (time_ms, deadline, sum) = (rest.number()?, Deadline::open(&mut rest)?, rest.number()?);
+        let settings = SettingsView(deadline, rest.string()?, sum);
+        let (author, old_values, provisional) = (rest.string()?, rest.string()?, rest.string()?);
+        Some(Self { held_for, time_ms, settings, author, old_values, provisional, edits: rest.0 })
+    }
+}
+
+/// See [`Stretch::further_edits`].
+pub(crate) fn further_edits(record: &[u8]) -> Option<usize> {
+    Some(count_edits(Stored::read(record)?.edits)?.saturating_sub(1))
+}
+
 fn decode_record(point: Point, bytes: &[u8]) -> Option<Record> {
-    let (kind, mut rest) = (Kind::of(bytes)?, Cursor(&bytes[1..]));
-    let mut held_for = if bytes[0] & WAS_HELD == 0 { 0 } else { rest.number()? };
-    let (time_ms, deadline, sum) = (rest.number()?, Deadline::open(&mut rest)?, rest.number()?);
-    let settings = SettingsView(deadline, rest.string()?, sum).into();
-    let author = Author::decode(rest.string()?);
-    let (mut stored, mut old_values) = (Cursor(rest.string()?), Vec::new());
+    let (kind, fields) = (Kind::of(bytes)?, Stored::read(bytes)?);
+    let Stored { mut held_for, time_ms, .. } = fields;
+    let (settings, author) = (fields.settings.into(), Author::decode(fields.author));
+    let (mut stored, mut old_values) = (Cursor(fields.old_values), Vec::new());
     while let Some(tag) = stored.byte() {
         old_values.push(match tag {
             ABSENT => OldValue::Absent,
@@ -293,11 +326,11 @@ fn decode_record(point: Point, bytes: &[u8]) -> Option<Record> {
             _ => return None,
         });
     }
-    let (mut stored, mut provisional) = (Cursor(rest.string()?), Vec::new());
+    let (mut stored, mut provisional) = (Cursor(fields.provisional), Vec::new());
     while !stored.is_empty() {
         provisional.push((Bytes::copy_from_slice(stored.string()?), stored.number()?));
     }
-    let (mut edits, mut read_by, mut replaces) = (decode_edits(rest.0, &[])?, None, None);
+    let (mut edits, mut read_by, mut replaces) = (decode_edits(fields.edits, &[])?, None, None);
     let event = match kind {
         Kind::Change => Event::Change(edits, old_values),
         Kind::Restored => {

@@ -102,14 +102,34 @@ fn date_of_deletion(edits: &[u8]) -> Option<Date> {
 }
 
 /// Those of a change's edits that concern keys starting with `prefix`.
+/// An edit's kind, key and value, and any deadline and provisional time to live.
+type StoredEdit<'a> = (u8, &'a [u8], &'a [u8], Option<u64>, Option<u64>);
+
+fn read_edit<'a>(cursor: &mut Cursor<'a>) -> Option<StoredEdit<'a>> {
+    let (kind, key, value) = (cursor.byte()?, cursor.string()?, cursor.string()?);
+    let expires = matches!(kind, PUT_EXPIRING | PUT_PROVISIONAL);
+    let expires_at_ms = if expires { Some(cursor.number()?) } else { None };
+    let ttl_ms = if kind == PUT_PROVISIONAL { Some(cursor.number()?) } else { None };
+    Some((kind, key, value, expires_at_ms, ttl_ms))
+}
+
+/// It copies nothing, and so takes a small part of the time of [`decode_edits`].
+pub(crate) fn count_edits(bytes: &[u8]) -> Option<usize> {
+    let (mut cursor, mut count) = (Cursor(bytes), 0);
+    while !cursor.is_empty() {
+        if read_edit(&mut cursor)?.0 == EXPIRY_BEFORE {
+            Deadline::open(&mut cursor)?;
+        }
+        count += 1;
+    }
+    Some(count)
+}
+
 pub(crate) fn decode_edits(bytes: &[u8], prefix: &[u8]) -> Option<Vec<Edit>> {
     let (mut cursor, mut edits) = (Cursor(bytes), Vec::new());
     let copy = Bytes::copy_from_slice;
     while !cursor.is_empty() {
-        let (kind, key, value) = (cursor.byte()?, cursor.string()?, cursor.string()?);
-        let expires = matches!(kind, PUT_EXPIRING | PUT_PROVISIONAL);
-        let expires_at_ms = if expires { Some(cursor.number()?) } else { None };
-        let ttl_ms = if kind == PUT_PROVISIONAL { Some(cursor.number()?) } else { None };
+        let (kind, key, value, expires_at_ms, ttl_ms) = read_edit(&mut cursor)?;
         edits.push(match kind {
             PUT | PUT_EXPIRING | PUT_PROVISIONAL | DELETED | EXPIRED
                 if !key.starts_with(prefix) =>

@@ -5,7 +5,7 @@ use smallvec::SmallVec;
 use crate::codec::{Cursor, Encode};
 use crate::feed::{
     ABSENT, Backlog, GroupId, Head, KEPT, Kind, OMITTED, Owed, Point, Position, SettingsView,
-    Stretch, Terms, Update,
+    Stretch, Terms, Update, further_edits,
 };
 use crate::history::{Edits, History, Order};
 use crate::leaf::Value;
@@ -15,6 +15,8 @@ use crate::{Damage, RequestId, Version};
 
 /// Most authors are shorter.
 const AUTHOR_BYTES: usize = 48;
+/// A stretch takes no further record once it has so many [`Stretch::further_edits`].
+const MOST_EDITS: usize = 4096;
 
 /// Invariant: it has a group, and no group is past `last`.
 pub(crate) struct Journal {
@@ -235,8 +237,12 @@ impl Journal {
     pub(crate) fn after(&mut self, from: &Position, pager: &mut Pager) -> Result<Stretch, Damage> {
         let mut through = self.past_gap(from);
         let gap = (through.point > from.point).then_some((from.point.version, through.point));
-        let mut changes = Vec::new();
+        let (mut changes, mut edits) = (Vec::new(), 0);
         self.records.visit_after(through.point, pager, |point, record| {
+            if edits >= MOST_EDITS {
+                return Some(());
+            }
+            edits += further_edits(record)?;
             match Kind::of(record)? {
                 Kind::Change | Kind::Settings => {}
                 Kind::Restored => through.owed = Owed::From(Default::default()),

@@ -20,20 +20,23 @@ const RECORD_AFTER_BYTES: u32 = 64 << 10;
 /// About what the name of an edition takes.
 const NAME_BYTES: usize = 32;
 
-/// Invariant: `due` has each entry's `due_at`, and `bytes` has the sums of theirs.
+/// A feed's revision and reach, by the catalog.
+type Terms = Option<(u64, Reach)>;
+
+/// Invariant: `due` has each entry's `due_at`, `bytes` has the sums of theirs, and `editions` their terms.
 #[derive(Default)]
 pub(super) struct Backlogs {
     entries: BTreeMap<PartitionId, Entry>,
     due: BTreeSet<(Instant, PartitionId)>,
     /// By public name.
     bytes: BTreeMap<Box<str>, u64>,
+    editions: BTreeMap<Box<str>, Terms>,
 }
 
 struct Entry {
     edition: Box<str>,
     backlog: Backlog,
-    /// Its feed's revision and reach, by the catalog.
-    terms: Option<(u64, Reach)>,
+    terms: Terms,
     /// Since it last wrote to its log.
     lent_bytes: u32,
     due_at: Option<Instant>,
@@ -59,6 +62,7 @@ impl Backlogs {
             let edition = edition()?;
             self.bytes.entry(public_name(edition).into()).or_default();
             let (terms, backlog) = (terms(edition, view), Backlog { bytes: 0, ..backlog });
+            self.editions.insert(edition.into(), terms);
             let edition = edition.into();
             let entry =
                 Entry { edition, backlog, terms, lent_bytes: 0, due_at: None, sheds: false };
@@ -105,10 +109,10 @@ impl Backlogs {
         self.bytes.get(feed).copied().unwrap_or(0)
     }
 
-    /// Those whose changes go to this feed's consumers, with their last points.
-    pub(super) fn delivered(&self, feed: &str) -> impl Iterator<Item = (PartitionId, Point)> {
+    /// Those whose changes go to this feed's consumers.
+    pub(super) fn delivered(&self, feed: &str) -> impl Iterator<Item = PartitionId> {
         let entries = self.entries.iter().filter(move |(_, it)| it.is_delivered_by(feed));
-        entries.map(|(id, it)| (*id, it.backlog.last))
+        entries.map(|(id, _)| *id)
     }
 
     pub(super) fn on_lent(&mut self, id: PartitionId, bytes: usize) {
@@ -175,17 +179,33 @@ impl Backlogs {
         }
     }
 
-    /// Those whose feed has changed take up its new terms, which may end a backlog.
-    pub(super) fn follow_catalog(&mut self, view: View) {
-        let mut changed = Vec::new();
+    /// Those whose feed has changed take up its new terms, which may end a backlog. Most catalogs change no feed, and
+    /// then no entry is looked at. Returns, by feed, those that consumers are given only from now on, with their last points.
+    pub(super) fn follow_catalog(
+        &mut self,
+        view: View,
+    ) -> BTreeMap<Box<str>, Vec<(PartitionId, Point)>> {
+        let (mut changed, mut delivered) = (Vec::new(), BTreeMap::<_, Vec<_>>::new());
+        if self.editions.iter().all(|(edition, it)| *it == terms(edition, view)) {
+            return delivered;
+        }
+        self.editions.clear();
         for (id, entry) in &mut self.entries {
-            let terms = terms(&entry.edition, view);
+            let (feed, terms) = (public_name(&entry.edition), terms(&entry.edition, view));
+            let was_delivered = entry.is_delivered_by(feed);
             changed.extend((std::mem::replace(&mut entry.terms, terms) != terms).then_some(*id));
+            if !was_delivered && entry.is_delivered_by(feed) {
+                delivered.entry(feed.into()).or_default().push((*id, entry.backlog.last));
+            }
+            if !self.editions.contains_key(&entry.edition) {
+                self.editions.insert(entry.edition.clone(), terms);
+            }
         }
         changed.into_iter().for_each(|id| self.record_by(id, false, view.now()));
+        delivered
     }
 }
 
-fn terms(edition: &str, view: View) -> Option<(u64, Reach)> {
+fn terms(edition: &str, view: View) -> Terms {
     view.catalog().feed(edition).map(|(feed, reach)| (feed.revision, reach))
 }

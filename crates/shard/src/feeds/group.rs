@@ -19,6 +19,7 @@ use edgeward_topology::NodeId;
 use super::backlogs::Backlogs;
 use super::cover::LINGER;
 use super::draft::Draft;
+use super::effort::Effort;
 use super::latecomers::Latecomers;
 use super::memory::map_bytes;
 use super::predecessors::Predecessors;
@@ -68,8 +69,10 @@ struct Waiter {
 }
 
 impl Group {
-    pub(super) fn new(id: GroupId) -> Self {
-        let (acknowledged, ready, lent, loans, polls, draft) = Default::default();
+    /// These partitions may have something for it, since then.
+    pub(super) fn new(id: GroupId, ready: impl Iterator<Item = PartitionId>, since: u64) -> Self {
+        let ready = ready.map(|id| (id, since)).collect();
+        let (acknowledged, lent, loans, polls, draft) = Default::default();
         let (hand, (departed, rests_until)) = (PartitionId(0, 0), Default::default());
         Self {
             id,
@@ -205,17 +208,17 @@ impl Group {
     pub(super) fn on_pages_read(
         &mut self,
         id: PartitionId,
-        backlogs: &mut Backlogs,
+        (backlogs, effort): (&mut Backlogs, &mut Effort),
         partitions: &mut Partitions,
         traffic: &mut Traffic,
         view: View,
     ) {
-        if self.polls.is_empty() || self.draft.is_closed() {
+        if self.polls.is_empty() || self.draft.is_closed() || !effort.may_use_pages(view.now()) {
             return;
         }
         let after = self.draft.short(id);
         if after.is_some() || self.ready.contains_key(&id) {
-            self.look_at((id, after), backlogs, partitions, traffic, view).ok();
+            self.look_at((id, after), (backlogs, effort), partitions, traffic, view).ok();
         }
     }
 
@@ -236,6 +239,7 @@ impl Group {
     pub(super) fn on_tick(
         &mut self,
         (feed, backlogs): (&str, &mut Backlogs),
+        effort: &mut Effort,
         partitions: &mut Partitions,
         traffic: &mut Traffic,
         view: View,
@@ -248,7 +252,7 @@ impl Group {
         self.drop_stale_draft(backlogs);
         let Some(is_late) = self.polls.front().map(|it| it.until <= now) else { return };
         if now >= self.rests_until {
-            self.fill(backlogs, partitions, traffic, view);
+            self.fill((backlogs, effort), partitions, traffic, view);
         }
         if !self.has_more() || is_late || now >= self.draft.begun_at() + PACE {
             self.draft.close();
@@ -303,14 +307,14 @@ impl Group {
     /// Each ready partition gets a stretch before any gets a second.
     fn fill(
         &mut self,
-        backlogs: &mut Backlogs,
+        (backlogs, effort): (&mut Backlogs, &mut Effort),
         partitions: &mut Partitions,
         traffic: &mut Traffic,
         view: View,
     ) {
         let (mut waits, firsts) = (0, self.ready.len());
         for look in 0..LOOKS_AT_ONCE {
-            if waits == WAITS_AT_ONCE || self.draft.is_closed() {
+            if waits == WAITS_AT_ONCE || self.draft.is_closed() || !effort.may_look(view.now()) {
                 break;
             }
             let first = self.ready.range((Excluded(self.hand), Unbounded)).next();
@@ -318,7 +322,9 @@ impl Group {
             let first = first.map(|it| *it.0);
             let later = || self.draft.next_short().map(|(id, after)| (id, Some(after)));
             let Some(next) = first.map(|id| (id, None)).or_else(later) else { break };
-            waits += usize::from(self.look_at(next, backlogs, partitions, traffic, view).is_err());
+            waits += usize::from(
+                self.look_at(next, (backlogs, effort), partitions, traffic, view).is_err(),
+            );
             // One for which there was no room begins the next batch.
             if let Some(id) =
                 first.filter(|it| !self.draft.is_closed() || self.lent.contains_key(it))
@@ -332,7 +338,7 @@ impl Group {
     fn look_at(
         &mut self,
         (id, after): (PartitionId, Option<Position>),
-        backlogs: &mut Backlogs,
+        (backlogs, effort): (&mut Backlogs, &mut Effort),
         partitions: &mut Partitions,
         traffic: &mut Traffic,
         view: View,
@@ -368,6 +374,7 @@ impl Group {
                 let (reached, owed) = (read.1.through.point, read.1.owed_before_page());
                 let (size, last) =
                     (read.1.size(), backlogs.last(id).unwrap_or(read.1.through.point));
+                effort.on_edits(read.1.further_edits(), view.now());
                 if self.draft.add((key, self.id), (id, last), read, view) {
                     backlogs.on_lent(id, size);
                     self.latecomers.on_read(id, [reached, last], owed);

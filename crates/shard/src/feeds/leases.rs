@@ -26,6 +26,8 @@ pub(super) struct Leases {
     swept: Option<Bytes>,
     /// Whether the next look goes on from there.
     sweeps: bool,
+    /// Whether a timer with no lease may lie behind that key, since one has been set or its lease forgotten.
+    has_holes: bool,
 }
 
 impl Leases {
@@ -41,6 +43,15 @@ impl Leases {
 
     pub(super) fn sweeps(&self) -> bool {
         self.sweeps
+    }
+
+    pub(super) fn on_new_timer(&mut self) {
+        self.has_holes |= self.swept.is_some();
+    }
+
+    /// After a sweep's look: whether another sweep must follow, although no lease ends and no timer falls due.
+    pub(super) fn must_sweep_again(&mut self) -> bool {
+        self.swept.is_some() || std::mem::take(&mut self.has_holes)
     }
 
     /// Lends up to `room` of what that look has seen, `until` then. Each comes with how often it has been lent.
@@ -86,6 +97,7 @@ impl Leases {
     fn has_room(&mut self, now: Instant) -> bool {
         if self.by_key.len() >= MOST_LEASES {
             self.by_key.retain(|_, (ends_at, _)| *ends_at > now);
+            self.has_holes = true;
         }
         self.by_key.len() < MOST_LEASES
     }

@@ -8,6 +8,7 @@ mod backlogs;
 mod claims;
 mod cover;
 mod draft;
+mod effort;
 mod group;
 mod latecomers;
 mod leases;
@@ -28,6 +29,7 @@ use edgeward_store::feed::{Backlog, GroupId, Update};
 
 use backlogs::Backlogs;
 use cover::Cover;
+use effort::Effort;
 use group::Group;
 use timers::Timers;
 
@@ -48,6 +50,7 @@ pub(crate) struct Feeds {
     /// By their keyspaces' public names.
     groups: BTreeMap<String, BTreeMap<GroupId, Group>>,
     cover: Cover,
+    effort: Effort,
     timers: Timers,
     catalog_version: u64,
     sheds_at: Instant,
@@ -145,7 +148,13 @@ impl Feeds {
         view: View,
     ) {
         for group in self.groups.values_mut().flat_map(BTreeMap::values_mut) {
-            group.on_pages_read(id, &mut self.backlogs, partitions, traffic, view);
+            group.on_pages_read(
+                id,
+                (&mut self.backlogs, &mut self.effort),
+                partitions,
+                traffic,
+                view,
+            );
         }
         self.timers.on_pages_read(id, partitions, traffic, view);
     }
@@ -180,10 +189,10 @@ impl Feeds {
             return;
         }
         self.timers.on_tick(partitions, traffic, view);
-        for (feed, groups) in &mut self.groups {
-            for group in groups.values_mut() {
-                group.on_tick((feed, &mut self.backlogs), partitions, traffic, view);
-            }
+        let groups = self.groups.iter_mut();
+        let groups = groups.flat_map(|(feed, all)| all.values_mut().map(move |it| (feed, it)));
+        for (feed, group) in self.effort.in_turn(groups) {
+            group.on_tick((feed, &mut self.backlogs), &mut self.effort, partitions, traffic, view);
         }
         if view.now() >= self.sheds_at {
             self.sheds_at = view.now() + ms(1000);
@@ -256,15 +265,17 @@ impl Feeds {
         if std::mem::replace(&mut self.catalog_version, catalog.version) == catalog.version {
             return;
         }
-        self.backlogs.follow_catalog(view);
+        let newly_delivered = self.backlogs.follow_catalog(view);
         let mut before = std::mem::take(&mut self.groups);
         for (name, feed) in &catalog.feeds {
             let mut before = before.remove(name).unwrap_or_default();
             let groups = feed.groups.values().map(|&id| {
-                let mut group = before.remove(&id).unwrap_or_else(|| Group::new(id));
-                self.backlogs
-                    .delivered(name)
-                    .for_each(|(id, last)| group.offer(id, last, view.agreed_ms()));
+                let Some(mut group) = before.remove(&id) else {
+                    return (id, Group::new(id, self.backlogs.delivered(name), view.agreed_ms()));
+                };
+                for &(id, last) in newly_delivered.get(&**name).into_iter().flatten() {
+                    group.offer(id, last, view.agreed_ms());
+                }
                 (id, group)
             });
             self.groups.insert(name.clone(), groups.collect());
@@ -295,4 +306,48 @@ pub(crate) fn answer_for_absent(key: RequestKey, traffic: &mut Traffic, view: Vi
         return pending.set_place(crate::requests::Place::Resting { until });
     }
     traffic.finish(key, Response::of(Ok(Answer::Fed(Box::<Batch>::default()))), view);
+}
+
+#[cfg(test)]
+mod tests {
+    use edgeward_cluster::{Cluster, Now, Past, Settings};
+    use edgeward_paxos::Member;
+    use edgeward_schema::Catalog;
+    use edgeward_schema::feed::Feed;
+    use edgeward_storage::Lsn;
+    use edgeward_store::Version;
+    use edgeward_topology::{NodeId, Topology, TopologyFile};
+
+    use super::*;
+
+    #[test]
+    fn a_new_catalog_offers_the_backlogs_only_to_a_new_group() {
+        let file = TopologyFile::grid([1, 3, 1], |_, _| 0, |_| Default::default());
+        let (topology, me) = (Topology::new(file).expect("a grid is valid"), NodeId(0));
+        let (settings, disk) = (Settings::new(me), (Past::default(), Lsn(0)));
+        let mut cluster =
+            Cluster::new(settings, Member::founding(me), topology, disk, 1, Now::default());
+        let (mut feeds, id) = (Feeds::default(), PartitionId(1, 1));
+        // The backlog is offered to no group, so one that waits for it has been through all backlogs.
+        let waiting = [Some("first"), None, Some("second")].map(|group| {
+            let mut catalog = Catalog::clone(cluster.view().catalog());
+            catalog.version += 1;
+            let feed: &mut Feed = catalog.feeds.entry("game".into()).or_default();
+            if let Some(name) = group {
+                feed.add_group(name, catalog.version);
+                feed.revision = catalog.version;
+            }
+            cluster.adopt_catalog(catalog);
+            feeds.follow_catalog(cluster.view());
+            let backlog = Backlog {
+                last: Version(1).into(),
+                oldest: Version(0).into(),
+                bytes: 9,
+                since_ms: 0,
+            };
+            feeds.backlogs.update(id, backlog, || Some("game"), cluster.view());
+            Vec::from_iter(feeds.groups["game"].values().map(|it| it.behind_since_ms().is_some()))
+        });
+        assert_eq!(waiting, [vec![false], vec![false], vec![false, true]]);
+    }
 }

@@ -14,6 +14,7 @@ use edgeward_schema::{Answer, Response};
 use edgeward_store::timers::{Search, Sight};
 
 use super::claims::Claims;
+use super::effort::Effort;
 use super::leases::{LEASE_BYTES, Leases};
 use super::memory::{map_bytes, set_bytes};
 use super::unread::{Holders, MOST_LISTED, Unread};
@@ -104,6 +105,7 @@ impl Queue {
 
     /// The partition has set a timer of some queue, or may have some if that is not sure.
     pub(super) fn on_news(&mut self, (id, stamp): (PartitionId, u64), is_sure: bool) {
+        self.entries.get_mut(&id).into_iter().for_each(|it| it.leases.on_new_timer());
         if is_sure && (self.ready.len() < MOST_LISTED || self.entries.contains_key(&id)) {
             self.offer(id);
         } else {
@@ -158,20 +160,21 @@ impl Queue {
     pub(super) fn on_pages_read(
         &mut self,
         id: PartitionId,
-        holders: &mut Holders,
+        (holders, effort): (&mut Holders, &mut Effort),
         partitions: &mut Partitions,
         traffic: &mut Traffic,
         view: View,
     ) {
-        if !self.polls.is_empty() && self.entries.get(&id).is_some_and(|it| it.is_reading) {
-            self.look_at(id, holders, partitions, traffic, view).ok();
+        let is_awaited = self.entries.get(&id).is_some_and(|it| it.is_reading);
+        if is_awaited && !self.polls.is_empty() && effort.may_use_pages(view.now()) {
+            self.look_at(id, (holders, effort), partitions, traffic, view).ok();
         }
     }
 
     /// Returns whether it is still of use.
     pub(super) fn on_tick(
         &mut self,
-        holders: &mut Holders,
+        (holders, effort): (&mut Holders, &mut Effort),
         partitions: &mut Partitions,
         traffic: &mut Traffic,
         view: View,
@@ -181,11 +184,13 @@ impl Queue {
         self.drop_polls(|it| traffic.requests().get(it.key).is_none());
         let (mut waits, mut skips) = (0, SKIPS_AT_ONCE);
         for _ in 0..LOOKS_AT_ONCE {
-            if self.polls.is_empty() || waits == WAITS_AT_ONCE {
+            if self.polls.is_empty() || waits == WAITS_AT_ONCE || !effort.may_look(now) {
                 break;
             }
             let Some(id) = self.pop((now, now_ms), holders, &mut skips) else { break };
-            waits += usize::from(self.look_at(id, holders, partitions, traffic, view).is_err());
+            waits += usize::from(
+                self.look_at(id, (holders, effort), partitions, traffic, view).is_err(),
+            );
         }
         while let Some(at) =
             self.polls.iter().position(|it| it.until <= now || !it.loan.keys.is_empty())
@@ -264,7 +269,7 @@ impl Queue {
     fn look_at(
         &mut self,
         id: PartitionId,
-        holders: &mut Holders,
+        (holders, effort): (&mut Holders, &mut Effort),
         partitions: &mut Partitions,
         traffic: &mut Traffic,
         view: View,
@@ -281,7 +286,13 @@ impl Queue {
         });
         entry.is_reading = matches!(found, Some(Err(NotNow::Reading)));
         match found {
-            Some(Ok((name, read))) if read.0.has_any => self.lend((id, &name), read, view.now()),
+            Some(Ok((name, read))) if read.0.has_any => {
+                let seen = read.0.due.len();
+                // By the vouched time, timers fall due among those that a sweep has passed.
+                vouched_ms.inspect(|_| entry.leases.on_new_timer());
+                let lent = self.lend((id, &name), read, view.now());
+                effort.on_timers_passed(seen - lent, view.now());
+            }
             Some(Err(why)) => {
                 self.schedule(id, None, Some(view.now() + PAUSE));
                 return Err(why);
@@ -297,17 +308,18 @@ impl Queue {
         Ok(())
     }
 
+    /// Returns how many it has lent.
     fn lend(
         &mut self,
         (id, name): (PartitionId, &Bytes),
         (sight, claim): (Sight, Claim),
         now: Instant,
-    ) {
+    ) -> usize {
         let (poll, entry) = (&mut self.polls[0], self.entries.entry(id).or_default());
         let (was_sweep, before) = (entry.leases.sweeps(), entry.leases.len());
         let lent = entry.leases.lend(&sight, poll.room.0, (now, now + poll.lease));
         self.leases = self.leases + entry.leases.len() - before;
-        let has_lent = !lent.is_empty();
+        let (count, has_lent) = (lent.len(), !lent.is_empty());
         if has_lent {
             poll.loan.until = now + poll.lease;
             poll.claims.add(id, claim);
@@ -318,13 +330,15 @@ impl Queue {
             poll.taken.timers.push((name.clone(), item, count));
         }
         let is_cut = has_lent && (poll.room.0 == 0 || sight.has_more) || entry.leases.sweeps();
-        let may_have_more = (sight.has_more || was_sweep).then_some(now);
+        let may_have_more = sight.has_more || was_sweep && entry.leases.must_sweep_again();
+        let may_have_more = may_have_more.then_some(now);
         let ends_at = entry.leases.first_end().into_iter().chain(may_have_more).min();
         match (sight.next_ms, ends_at.map(|it| it.max(now + PAUSE))) {
             (None, None) => self.forget(id),
             (next_ms, pause_ends) => self.schedule(id, next_ms, pause_ends),
         }
         is_cut.then(|| self.offer(id));
+        count
     }
 
     fn schedule(&mut self, id: PartitionId, next_ms: Option<u64>, pause_ends: Option<Instant>) {

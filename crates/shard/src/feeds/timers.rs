@@ -11,6 +11,7 @@ use edgeward_paxos::PartitionId;
 use edgeward_schema::Descriptor;
 use edgeward_schema::feed::{MAX_QUEUES, Poll, Taken};
 
+use super::effort::Effort;
 use super::queue::{Queue, answer};
 use super::unread::Holders;
 use crate::partitions::Partitions;
@@ -19,6 +20,7 @@ use crate::traffic::Traffic;
 #[derive(Default)]
 pub(crate) struct Timers {
     editions: BTreeMap<Box<str>, Edition>,
+    effort: Effort,
 }
 
 #[derive(Default)]
@@ -80,9 +82,9 @@ impl Timers {
         view: View,
     ) {
         for Edition { holders, queues } in self.editions.values_mut() {
-            queues
-                .values_mut()
-                .for_each(|it| it.on_pages_read(id, holders, partitions, traffic, view));
+            queues.values_mut().for_each(|it| {
+                it.on_pages_read(id, (holders, &mut self.effort), partitions, traffic, view);
+            });
         }
     }
 
@@ -103,10 +105,18 @@ impl Timers {
         traffic: &mut Traffic,
         view: View,
     ) {
-        self.editions.retain(|_, Edition { holders, queues }| {
-            queues.retain(|_, it| it.on_tick(holders, partitions, traffic, view));
-            !holders.is_empty() || !queues.is_empty()
+        let names = self.editions.iter().flat_map(|(edition, it)| {
+            it.queues.keys().map(|queue| (edition.clone(), queue.clone()))
         });
+        for (edition, name) in self.effort.in_turn(names) {
+            let Edition { holders, queues } =
+                self.editions.get_mut(&edition).expect("none has gone");
+            let queue = queues.get_mut(&name).expect("none has gone");
+            if !queue.on_tick((holders, &mut self.effort), partitions, traffic, view) {
+                queues.remove(&name);
+            }
+        }
+        self.editions.retain(|_, it| !it.holders.is_empty() || !it.queues.is_empty());
     }
 
     pub(super) fn memory(&self) -> usize {
