@@ -204,6 +204,7 @@ Older entries use older words. [The usual names](usual-names.md) lists what each
 - [Making the seeds find stale reads](seeds-and-stale-reads.md): from one seed in 1,000 to one in ten.
 - [Erasing a partition](erasure.md): from results, feeds, later restores and the disks.
 - [Shops](shops.md): a chosen decider, contention, and the time of a swap.
+- [A door for lines](a-door-for-lines.md): why 9,000 buyers bought nothing, and where they wait now.
 - [Lines](lines.md): how a crowd buys from one stock, and why sharing its key is not enough.
 - [Seeds that trade](seeds-with-trades.md): how a trade is judged, and which bugs that catches.
 - [Worn disks and starved nodes in the seeds](seeds-with-wear.md), and a check that blamed an old disk twice.

@@ -490,3 +490,6 @@ Checks that were wrong, too kind, or dependent on timing.
 - [Players' watches stood still](watches-that-stood-still.md), and three smaller faults of the SDKs.
 - [The window turned a machine's pauses into failures](pauses-that-shut-the-window.md).
 - [Snapshots flooded their links, or stopped for minutes](snapshots-that-skipped-their-line.md).
+- [A head that was larger than a frame](a-head-larger-than-a-frame.md) kept its partition from being copied.
+- [A partition was handed to a damaged replica](a-handoff-to-a-damaged-replica.md), again and again.
+- [Feeds and timers made turns that grew with their backlogs](turns-that-grew-with-a-backlog.md).

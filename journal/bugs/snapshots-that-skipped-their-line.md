@@ -22,5 +22,9 @@ with a jittery disk would take 16 moves a second from a sender. Nor did we let p
 | 25 moves a second, 20 to 30 s after three cuts of 0.1 s | 560 to 700 MB for 50, and a move takes 2 to 3 s | 50 MB, and 24 ms |
 | 1,200 partitions go to a node that has restarted | about 190 stay short for minutes | all whole within 5 s |
 
+**What is left.** Slots that are sent again take from no allowance: each partition sends up to 1 MiB at each loss, until its next save leaves the hole to a snapshot.
+We tried to make a flood of that, with a member cut off for 2 to 3 s behind links of 800 Mbit/s. It was sent 132 MB for the 100 that it lacked in 500 partitions, and 228 for 180 in 200 large ones,
+within 2 s and with no election. So we left it.
+
 **Tests.** The simulator's `snapshot_floods`, which count bytes, and the partition's `a_leader_that_has_been_outbid_repeats_no_offer`.
 `an_offer_that_was_lost_waits_for_another_turn` now gives the pages a turn of their own, and still requires that they are charged.

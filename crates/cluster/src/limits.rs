@@ -27,6 +27,8 @@ pub struct Limits {
     pub log_batch_bytes: usize,
     /// Frames are cut at about this size.
     pub frame_bytes: usize,
+    /// About so many trades may be in a partition's lines, or on their way there.
+    pub trades_in_line: usize,
     /// The highest level that the node speaks.
     pub level: Level,
 }
@@ -44,6 +46,7 @@ impl Limits {
         page_reads: 4096,
         log_batch_bytes: 2 << 20,
         frame_bytes: 1 << 20,
+        trades_in_line: 1024,
         level: Level::NEWEST,
     };
 }

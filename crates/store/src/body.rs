@@ -130,6 +130,11 @@ impl Body {
         matches!(self.trade_step(), Some(TradeStep::Prepare { .. }))
     }
 
+    /// Whether it prepares a trade of which no other part is asked to hold keys meanwhile.
+    pub fn prepares_first(&self) -> bool {
+        matches!(self.trade_step(), Some(TradeStep::Prepare { others, .. }) if others.is_empty())
+    }
+
     /// How it prepares a trade.
     pub fn manner(&self) -> crate::Manner {
         self.trade_step().map(|it| it.manner()).unwrap_or_default()

@@ -5,8 +5,10 @@
 
 use std::collections::BTreeSet;
 
-use edgeward_store::{Body, Crowding, Manner, RequestId, State, Unsettled};
+use edgeward_paxos::Slot;
+use edgeward_store::{Body, Crowding, Manner, Rejection, RequestId, State, Unsettled};
 
+use super::door::Door;
 use crate::effect::RequestKey;
 use crate::env::Env;
 
@@ -23,16 +25,41 @@ pub(super) struct Lines {
     ending: BTreeSet<RequestId>,
     /// Commits, each with the attempt that it waits for. The table of requests bounds them.
     waiting: Vec<(RequestId, RequestKey)>,
+    door: Door,
 }
 
 impl Lines {
-    /// Whether the preparation's coordinator should try another manner. Nobody joins a line that is stuck.
-    pub(super) fn turns_away(
+    /// Returns whether the preparation must wait for room in a line, and has been kept.
+    pub(super) fn admit(
         &mut self,
-        body: &Body,
-        state: &State,
+        (key, body): (RequestKey, &Body),
+        (state, last): (&State, Slot),
         is_stuck: impl FnOnce() -> bool,
-    ) -> bool {
+        env: &mut Env,
+    ) -> Result<bool, Rejection> {
+        match (self.turns_away(body, state, is_stuck), body.manner()) {
+            (true, Manner::AloneUnlessCrowded) if !self.door.lets_in(env) => {
+                // Its other parts may hold keys that the line needs.
+                if !body.prepares_first() {
+                    return Err(Rejection::Abandoned);
+                }
+                self.door.keep(key, env);
+                Ok(true)
+            }
+            (true, _) => Err(Rejection::Crowded),
+            (false, manner) => {
+                (manner == Manner::InLine).then(|| self.door.on_joining(last, env.now()));
+                Ok(false)
+            }
+        }
+    }
+
+    pub(super) fn has_crowd(&self) -> bool {
+        self.door.has_waiting()
+    }
+
+    /// Whether the preparation's coordinator should try another manner. Nobody joins a line that is stuck.
+    fn turns_away(&mut self, body: &Body, state: &State, is_stuck: impl FnOnce() -> bool) -> bool {
         match body.manner() {
             Manner::Alone => false,
             Manner::InLine => is_stuck(),
@@ -43,7 +70,7 @@ impl Lines {
             }
             Manner::AloneUnlessCrowded => state.crowding(body).is_some_and(|it| {
                 self.conflicts = self.conflicts.saturating_add((it != Crowding::None).into());
-                (it == Crowding::Line || self.conflicts >= CROWD) && !is_stuck()
+                (it == Crowding::Line || self.conflicts >= CROWD || self.has_crowd()) && !is_stuck()
             }),
         }
     }
@@ -72,7 +99,8 @@ impl Lines {
     }
 
     /// Looks at a state that has changed.
-    pub(super) fn follow(&mut self, state: &State, env: &mut Env) {
+    pub(super) fn follow(&mut self, state: &State, applied: Slot, env: &mut Env) {
+        self.door.on_change(state.in_line().count(), applied, env);
         if self.ending.is_empty() && self.waiting.is_empty() {
             return;
         }
@@ -82,11 +110,14 @@ impl Lines {
         env.reroute(self.waiting.extract_if(.., |it| !in_line.contains(&it.0)).map(|(_, key)| key));
     }
 
-    pub(super) fn on_review(&mut self) {
+    /// A line that `is_stuck` makes no room, and its crowd is to hear of the outage.
+    pub(super) fn on_review(&mut self, is_stuck: bool, env: &mut Env) {
         self.conflicts = 0;
+        is_stuck.then(|| self.door.open(env));
     }
 
-    pub(super) fn end(self, env: &mut Env) {
+    pub(super) fn end(mut self, env: &mut Env) {
+        self.door.open(env);
         env.reroute(self.waiting.into_iter().map(|(_, key)| key));
     }
 }

@@ -9,6 +9,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use edgeward_cluster::{Instant, View, ms};
+use edgeward_paxos::Slot;
 use edgeward_schema::trade::{Leftover, Standing};
 use edgeward_schema::{Address, Failure, Operation, Request};
 use edgeward_store::{Body, Claims, Level, Party, Rejection, RequestId, State, Unsettled};
@@ -25,7 +26,7 @@ const STARVED_AFTER: Duration = ms(250);
 /// Each is looked at after every commit. So many more may wait for holds that are stuck.
 const MAX_WAITING: usize = 256;
 
-/// Empty unless the state has holds or decisions.
+/// Empty unless the state has holds or decisions, or a crowd waits for a line.
 #[derive(Default)]
 pub(super) struct Trades(Option<Box<Open>>);
 
@@ -50,19 +51,19 @@ impl Open {
         self.suspects = state.unsettled().map(|(attempt, _)| attempt).collect();
     }
 
-    /// Whether a preparation may go on to take its hold, or to wait for it.
+    /// Whether a preparation has been kept until a line has room. If not, it may go on to take its hold, or to wait for it.
     fn admit(
         &mut self,
-        (attempt, body): (RequestId, &Body),
-        state: &State,
-        env: &Env,
-    ) -> Result<(), Rejection> {
+        (key, attempt, body): (RequestKey, RequestId, &Body),
+        (state, last): (&State, Slot),
+        env: &mut Env,
+    ) -> Result<bool, Rejection> {
         if state.would_put_expiry_off(attempt, body) || self.would_starve(attempt, body, state, env)
         {
             return Err(Rejection::Abandoned);
         }
         let is_stuck = || is_stuck(&self.stuck, &Claims::of_write(body), state);
-        if self.lines.turns_away(body, state, is_stuck) { Err(Rejection::Crowded) } else { Ok(()) }
+        self.lines.admit((key, body), (state, last), is_stuck, env)
     }
 
     /// Whether this preparation would keep a starved request waiting. It yields to no younger attempt, so the oldest gets through.
@@ -113,8 +114,12 @@ impl Trades {
             if let Some(is_commit) = body.ends_hold() {
                 return Ok(open.lines.keep((key, *id), is_commit, state, env));
             }
-            if body.prepares_trade() {
-                open.admit((*id, body), state, env).map_err(Failure::Rejected)?;
+            if body.prepares_trade()
+                && open
+                    .admit((key, *id, body), (state, core.log().last()), env)
+                    .map_err(Failure::Rejected)?
+            {
+                return Ok(true);
             }
         }
         if !is_held_up(operation, state, env.view()) {
@@ -136,7 +141,7 @@ impl Trades {
         if let Some(state) =
             core.content().cached().filter(|it| self.are_any() || it.has_unsettled())
         {
-            self.follow(state, env);
+            self.follow(state, core.log().applied(), env);
         }
     }
 
@@ -155,8 +160,8 @@ impl Trades {
                 env.shard().request(key).is_some_and(|it| open.is_stuck(&it.operation, state));
             env.push(Effect::HeldUp { key, is_stuck });
         }
-        open.lines.on_review();
-        self.follow(state, env);
+        open.lines.on_review(state.in_line().any(|it| open.stuck.contains(&it)), env);
+        self.follow(state, core.log().applied(), env);
     }
 
     /// Looks at the state that earlier leaders have left.
@@ -175,7 +180,7 @@ impl Trades {
     }
 
     #[cold]
-    fn follow(&mut self, state: &State, env: &mut Env) {
+    fn follow(&mut self, state: &State, applied: Slot, env: &mut Env) {
         let open = self.0.get_or_insert_with(|| {
             let review_at = env.now() + REVIEW_EVERY;
             env.wake(review_at);
@@ -192,8 +197,8 @@ impl Trades {
             shard.request(*key).is_none_or(|it| !is_held_up(&it.operation, state, view))
         };
         env.reroute(open.waiting.extract_if(.., is_free).map(|(key, _)| key));
-        open.lines.follow(state, env);
-        self.0.take_if(|_| !state.has_unsettled());
+        open.lines.follow(state, applied, env);
+        self.0.take_if(|it| !state.has_unsettled() && !it.lines.has_crowd());
     }
 }
 

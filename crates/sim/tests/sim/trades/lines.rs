@@ -8,7 +8,11 @@ const BUYERS: usize = 60;
 
 /// The shop is Bob's. Its buyers all sort before him, so each decides its own purchase, in the third zone.
 fn open_shop(stock: i64) -> Result<(Market, Vec<Address>), Violation> {
-    let mut market = Market::open()?;
+    open_shop_in(calm(), stock)
+}
+
+fn open_shop_in(plan: Plan, stock: i64) -> Result<(Market, Vec<Address>), Violation> {
+    let mut market = Market::open_in([0, 1], plan)?;
     let name = |it| Address::new(market.bob.keyspace().clone(), format!("a-buyer-{it}").into());
     let buyers = Vec::from_iter((0..BUYERS).map(name));
     let shop = (3, &market.bob.clone(), stock);
@@ -52,6 +56,43 @@ fn a_crowd_in_another_zone_buys_the_whole_stock_within_a_second_and_no_more()
         market.cluster.wait(1000)?;
         assert_eq!(stocks_after(&calls, &market), Vec::from_iter(0..stock));
         market.check_retires(&market.bob.clone())?;
+        market.cluster.finish()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_crowd_waits_at_the_door_of_a_full_line_and_is_served_or_turned_away_in_time()
+-> Result<(), Violation> {
+    for (room, are_all_served) in [(16, true), (4, false)] {
+        let mut plan = calm();
+        plan.settings.limits.trades_in_line = room;
+        let (mut market, buyers) = open_shop_in(plan, 100)?;
+        market.cluster.wait(500)?;
+        let slots = |market: &Market| {
+            let node = market.cluster.node(COORDINATOR).expect("it runs");
+            let log = |it: &Address| node.replica(it.id()).map(|it| it.acceptor().log().last());
+            Vec::from_iter(buyers.iter().map(log))
+        };
+        let (before, calls, mut longest) = (slots(&market), begin_buying(&mut market, &buyers), 0);
+        while calls.iter().any(|it| market.cluster.answer_to(*it).is_none()) {
+            market.cluster.wait(5)?;
+            // A buyer holds its own keys for as long as it is in the line.
+            let now = slots(&market);
+            let holds = |at: &usize| {
+                now[*at] > before[*at] && market.cluster.answer_to(calls[*at]).is_none()
+            };
+            longest = longest.max((0..BUYERS).filter(holds).count());
+        }
+        assert!((2..=2 * room).contains(&longest), "{longest} stood in a line for {room}");
+        let is_turned_away =
+            |it: &usize| market.cluster.answer_to(*it) == Some(&Err(Failure::Contended));
+        let served = Vec::from_iter(calls.into_iter().filter(|it| !is_turned_away(it)));
+        assert!(
+            served.len() > 2 * room && (served.len() == BUYERS) == are_all_served,
+            "{served:?}"
+        );
+        assert_eq!(stocks_after(&served, &market), Vec::from_iter(100 - served.len() as i64..100));
         market.cluster.finish()?;
     }
     Ok(())
