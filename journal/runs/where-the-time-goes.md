@@ -23,6 +23,7 @@ The scenario's 360 s were cut to 240, for the machines' cost. So the zone was da
 ## The whole fleet on `09236fb0`
 
 240 machines, 960 nodes, 900,000 writes a second and as many reads. One run, in which the hypervisor took 10.7%. The nodes were a plain release build, and the lab was `015fc265` without link-time optimisation.
+It ran **at level 1,** as did the twelve machines below: `lab secrets` drew no founding, which we learnt afterwards. So it lacked what later levels add, such as the quicker detection of failures.
 **Nothing was lost and no answer was wrong,** in 448 million operations. **One check failed:** a request got no answer in 5 s, at a machine whose bare write had a p99 of 1.5 s. It met 3 of its 25 targets.
 
 | a `local` write, ms | took | the limit, on the median machine | times the limit |
@@ -78,6 +79,7 @@ The third column is all that is neither nodes nor lab. It includes the bare writ
 3. **Leaders never came to rest.** There were 257,000 handoffs a minute for 30,000 moves, 105 MB/s of snapshots, and 2,869 elections with no fault. Nodes stopped being slow 1,166 times, and every node of the fleet logged each verdict.
    The nodes went from 381 cores to 462 in two minutes. We infer that this scatters groups: a write took 485 µs and 3.2 frames, and a machine sent 16,700 packets a second.
 4. **A fault.** The zone's return took 6.9 s at the p99, against 0.6 on twelve machines. Its elections came 3 to 6 s late, and each of its sites failed about 4,000 requests.
+   In the first 2 s its 40 nodes got 12,000 peers back and gave 1,800 up again, at three cores a machine. Each machine then won about 500 elections a second.
 
 ## Twelve machines, on the same code
 
