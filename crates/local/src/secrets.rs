@@ -15,6 +15,8 @@ pub(crate) const CERTIFICATE_DAYS: u32 = 365;
 pub fn make_secrets(topology: &Topology, folder: &Path) -> Result<()> {
     let secrets = Secrets::new(folder);
     secrets.create(&topology.file().cluster)?;
+    // Without that, the nodes would take the cluster for an earlier release's, and stay at the first level.
+    secrets.draw_founding()?;
     Ok(topology.nodes().try_for_each(|node| secrets.issue(topology, node.id, CERTIFICATE_DAYS))?)
 }
 
