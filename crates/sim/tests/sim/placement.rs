@@ -81,6 +81,18 @@ fn a_visitor_moves_nothing_whether_steady_or_in_bursts() -> Result<(), Violation
 }
 
 #[test]
+fn a_write_that_is_sent_again_and_again_moves_nothing() -> Result<(), Violation> {
+    let mut town = Town::new([2, 3, 1], 1)?;
+    let write = town.cluster.draw_put(0);
+    for _ in 0..10 {
+        town.cluster.start_asking(NodeId(NEXT_ZONE.0), 0, write.clone());
+        town.cluster.wait(1000)?;
+    }
+    assert_eq!(town.sites(), [HOME].into());
+    town.cluster.finish()
+}
+
+#[test]
 fn commuters_are_followed_with_one_move_and_nearly_always_in_ten_seconds() -> Result<(), Violation>
 {
     let (mut town, mut late) = (Town::new([2, 3, 1], 100)?, 0);

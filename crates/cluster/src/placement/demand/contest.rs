@@ -4,6 +4,9 @@
 //! requests from one other place that is too long to be chance. How long that is depends on how much
 //! the place usually sends, so a commuter is followed after three requests, while a team split
 //! between two zones causes no flapping. The slow one notices that most, but not all, are elsewhere.
+//!
+//! **A visitor takes no partition from players who are still there.** It would be lost to them with the visitor's zone.
+//! So a run is weighed against what they have sent, and a place that sends nothing after the move holds it no harder.
 
 use std::time::Duration;
 
@@ -25,8 +28,12 @@ const STRAYS: f32 = 1.0;
 const HOME_WEIGHT: u32 = 8;
 /// A player who arrives may read before writing. But reads alone never make a run long enough.
 const READS_IN_RUN: u32 = 2;
+/// A zone that has this much weight has players of its own, and a run from another must then be this long.
+/// Visitors make one of three about as often as players leave unannounced, and one of four a hundred times less.
+const SETTLED_WEIGHT: f32 = 8.0;
+const RUN_FROM_SETTLED: u32 = 4;
 /// A move may have been chance until the new place has sent this many requests, of which even the reads
-/// help it to pay. A run that begins before then must be longer.
+/// help it to pay. A run that begins before then must be longer, unless that place has sent nothing at all.
 const PROBATION: u8 = 5;
 const RUN_ON_PROBATION: u32 = 12;
 
@@ -137,8 +144,12 @@ impl<P> Contest<P> {
             if let Some(rivals) = &mut self.rivals {
                 rivals.shorten_run(HOME_WEIGHT);
             }
-        } else if self.is_on_probation() {
-            self.add_to_balance(1);
+        } else {
+            self.add_to_balance(self.is_on_probation().into());
+            // Reads hasten a run only if the players seem to have left.
+            if let Some(run) = self.rivals.as_mut().and_then(|it| it.run.as_mut()) {
+                run.length = run.length.saturating_sub(std::mem::take(&mut run.reads));
+            }
         }
         self.served = self.served.saturating_add(1);
     }
@@ -163,8 +174,14 @@ impl<P: Copy + Eq> Contest<P> {
         let is_held_up =
             self.rivals.as_ref().and_then(|it| it.run.as_ref()).is_some_and(|it| it.is_named);
         self.add_to_balance(-i32::from(counts && !is_held_up));
-        let stakes = stakes(self.gain);
-        let fewest = if self.is_on_probation() { RUN_ON_PROBATION } else { 0 };
+        let is_deserted = self.served == 0;
+        let stakes =
+            stakes(Gain { has_followed: self.gain.has_followed && !is_deserted, ..self.gain });
+        let fewest = match () {
+            () if self.is_on_probation() && !is_deserted => RUN_ON_PROBATION,
+            () if stakes.is_between_zones() && self.home >= SETTLED_WEIGHT => RUN_FROM_SETTLED,
+            () => 0,
+        };
         let strays = if self.gain.has_followed { 0.0 } else { STRAYS };
         let new = || Box::new(Rivals { weights: Vec::new(), run: None });
         let rivals = self.rivals.get_or_insert_with(new);

@@ -14,6 +14,7 @@ mod tests;
 use std::time::Duration;
 
 use edgeward_schema::{Gain, Gains, Reason};
+
 use edgeward_topology::{SiteId, ZoneId};
 
 use self::contest::Contest;
@@ -35,6 +36,8 @@ pub struct Demand {
     weighed_at: Instant,
     /// All requests, fading by time.
     recent: f32,
+    /// A digest of the ID of the last write.
+    last_write: u32,
     zones: Contest<ZoneId>,
     sites: Contest<SiteId>,
 }
@@ -43,7 +46,15 @@ impl Demand {
     /// For a leader that takes over at `now`.
     pub fn new(now: Instant) -> Self {
         let (zones, sites) = Default::default();
-        Self { since: now, written_at: now, weighed_at: now, recent: 0.0, zones, sites }
+        Self {
+            since: now,
+            written_at: now,
+            weighed_at: now,
+            recent: 0.0,
+            last_write: 0,
+            zones,
+            sites,
+        }
     }
 
     /// What the next leader should know of the moves so far.
@@ -79,6 +90,12 @@ impl Demand {
         self.recent * fade(now - self.weighed_at) / (MEMORY_SECONDS * filled)
     }
 
+    /// Whether the write with this `id` is a retry or a hedge of the last one, and so is not to be counted.
+    pub fn is_repeat(&mut self, id: u128) -> bool {
+        let digest = [0, 32, 64, 96].into_iter().fold(0, |all, at| all ^ (id >> at) as u32);
+        std::mem::replace(&mut self.last_write, digest) == digest
+    }
+
     /// Counts a request to a partition that holds `bytes`, and names a site if the leader should move there.
     /// If a neighbouring `site` `has_copy`, a move there copies nothing.
     pub fn record(
@@ -105,7 +122,7 @@ impl Demand {
         let counts = is_write || now - self.written_at >= WRITERS_STAY;
 
         let far = (zone != view.zone()).then_some((zone, site));
-        let mut left_for = self.zones.record(far, counts, now, stakes);
+        let mut left_for = self.zones.record(far, counts, now, |it| stakes(it).between_zones());
         if far.is_none() {
             let near = (site != view.site()).then_some((site, site));
             let copied = || if has_copy() { 0 } else { bytes() };

@@ -23,11 +23,21 @@ const FORGET_AFTER: Duration = ms(300_000);
 pub(super) struct Stakes {
     price: u32,
     doublings: u8,
+    is_between_zones: bool,
 }
 
 impl Stakes {
     pub(super) fn new(gain: Gain, price: u32) -> Self {
-        Self { price, doublings: doublings(gain, price) }
+        Self { price, doublings: doublings(gain, price), is_between_zones: false }
+    }
+
+    /// The same for a move to another zone.
+    pub(super) fn between_zones(self) -> Self {
+        Self { is_between_zones: true, ..self }
+    }
+
+    pub(super) fn is_between_zones(self) -> bool {
+        self.is_between_zones
     }
 
     /// It would have saved this many round trips.

@@ -298,6 +298,30 @@ fn a_commuter_is_followed_after_about_three_requests() {
     assert!(slow < 11.0 && quick < 6.0, "{slow} and {quick} s");
 }
 
+/// The players stay at site 0, and two other zones each send one request in a hundred.
+#[test]
+fn visitors_keep_a_partition_abroad_for_next_to_no_time() {
+    let (model, mut abroad_s) = (Model::new(), 0.0);
+    for seed in 0..2000 {
+        let rng = &mut SmallRng::seed_from_u64(seed);
+        let visitor = |rng: &mut SmallRng| rng.random_range(1..3) * SITES;
+        let origin = |_, rng: &mut SmallRng| if rng.random_bool(0.02) { visitor(rng) } else { 0 };
+        let mut moves = model.follow(&draw((1.0, 3600.0, 0.5), rng, origin), 0, SMALL).moves;
+        moves.push((3600.0, 0));
+        abroad_s +=
+            moves.windows(2).filter(|it| it[0].1 != 0).map(|it| it[1].0 - it[0].0).sum::<f64>();
+    }
+    assert!(abroad_s < 10.0, "{abroad_s} s in 2,000 hours");
+}
+
+#[test]
+fn a_partition_whose_visitor_has_gone_comes_back_as_quickly_as_it_left() {
+    let write = |(at_s, site): (u8, u16)| Request { at_s: at_s.into(), site, is_write: true };
+    let requests = Vec::from_iter((0..).zip([SITES, SITES, SITES, 0, 0, 0, 0]).map(write));
+    let moves = Model::new().follow(&requests, 0, SMALL).moves;
+    assert_eq!(Vec::from_iter(moves.iter().map(|it| it.1)), [SITES, 0]);
+}
+
 #[test]
 fn an_even_split_seldom_moves_a_partition_more_than_twice_in_ten_minutes() {
     let model = Model::new();
