@@ -46,13 +46,13 @@ mod runs;
 mod scarcity;
 mod settings;
 mod slow_disks;
-mod strain;
 mod surroundings;
 mod sync_waits;
 mod thread_use;
 mod time;
 pub mod timeouts;
 mod view;
+mod wakes;
 mod watermarks;
 
 pub use admission::{
@@ -77,7 +77,8 @@ pub use placement::{
     Demand, Placer, Profile, Quota, Rule, SATURATED_US, SETTLE, Target, Wish, alarm_doubted_until,
     first_floor, first_successor, founding_floors, has_just_returned, is_disk_lost, is_lost,
     is_repair_urgent, lacks_memory, may_be_false_alarm, place, registrars, regroup, shares_host,
-    successors, too_few_nodes, unavailable, with_enough_voters, without_unreported_disks,
+    successors, too_few_nodes, unavailable, wakes_far_later, with_enough_voters,
+    without_unreported_disks,
 };
 pub use report::{
     AtRisk, Event, LARGE_BYTES, LiveIntents, MemoryUse, Outliers, PeerStatus, Phase, RANKED, Rates,
@@ -86,7 +87,6 @@ pub use report::{
 pub use runs::Runs;
 pub use settings::{PlacementSettings, Settings};
 pub use slow_disks::SlowDisks;
-pub use strain::Strain;
 pub use sync_waits::vote_wait;
 pub use thread_use::ThreadUse;
 pub use time::{Instant, Now, TICK, ms};

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use edgeward_paxos::{Configuration, Member, Reach, Standing};
-use edgeward_schema::{Catalog, Facts, Health, Level, Load, NodeMask, Pauses, Position};
+use edgeward_schema::{Catalog, Facts, Health, Load, NodeMask, Pauses, Position};
 use edgeward_storage::Lsn;
 use edgeward_topology::{NodeId, SiteId, Topology, ZoneId};
 
@@ -327,16 +327,16 @@ impl<'a> View<'a> {
     }
 }
 
-/// Whether a node has been slow for at least `span`.
+/// Whether a node has been slow for at least `span`, and not to this node alone.
 #[inline]
 pub(crate) fn has_been_slow_for(span: Duration, node: NodeId, view: View) -> bool {
     view.peers().slowness(node).since().is_some_and(|since| view.now - since >= span)
+        && view.load(node).is_slow
 }
 
-/// The pauses that a node, which may be this one, expects of itself. Below level 4 no node can tell of any.
+/// The pauses that a node, which may be this one, expects of itself, as far as the level lets it tell.
 pub(crate) fn pauses_of(node: NodeId, view: View) -> Pauses {
-    let is_told = view.catalog().level >= Level::FOURTH;
-    if is_told { expected_pauses(view.peers(), node, view.now) } else { Pauses::default() }
+    expected_pauses(view.peers(), node, view.now).at(view.catalog().level)
 }
 
 /// What a checkpoint saves about the node itself. `boot` is the last boot count that was logged.

@@ -36,10 +36,10 @@ pub use edgeward_store::Level;
 pub use edgeward_store::limits::percent_full;
 pub use frame::{
     Announcement, Bookmark, Delays, Delivery, Forward, Frame, FrameError, Gain, Gains, GroupMask,
-    Handover, Header, Health, Hearing, Hint, IncarnationRecord, KnownLeader, Lane, LinkReport,
-    Load, Loss, MAX_FRAME_BYTES, NodeMask, Outcome, Pace, Pauses, PeerMessage, Position, PreVote,
-    PreVoteReply, Relayed, Reply, ReportPage, ReportQuestion, Scrub, SnapshotStep, StreamMark,
-    Stretch, TimeReply, TransferReason, WIRE_VERSION,
+    Handover, Header, Health, Hearing, Hindrance, Hint, IncarnationRecord, KnownLeader, Lane,
+    LinkReport, Load, Loss, MAX_FRAME_BYTES, NodeMask, Outcome, Pace, Pauses, PeerMessage,
+    Position, PreVote, PreVoteReply, Relayed, Reply, ReportPage, ReportQuestion, Scrub,
+    SnapshotStep, StreamMark, Stretch, TimeReply, TransferReason, WIRE_VERSION,
 };
 pub use marks::{Keeping, Mark};
 pub use record::{Facts, Judgement, LogRecord, Note, PeerRuns, PeerWatermark, Row};

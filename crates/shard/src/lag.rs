@@ -1,16 +1,16 @@
 //! Measures how long the followers in this zone take to answer an Accept.
 //!
 //! That time includes this node's turn, and the follower's socket, turn and sync, so it grows with
-//! the queue wherever the queue is. It is taken for every follower, because a leader commits without
-//! its slowest one, and nothing else keeps Accepts from piling up there.
+//! the queue wherever the queue is. It is taken even for a follower that commits do without, or Accepts would pile up
+//! there. **But no client is held back for a slow or starved node,** whose delay is not its work's.
 //!
 //! One Accept at a time is timed for each peer. A connection keeps its order, so the others wait as long.
 //! Those of elections and handoffs are not timed. They wait in the follower's backlog, which others pass.
 
 use std::time::Duration;
 
-use edgeward_cluster::{Instant, ms};
-use edgeward_paxos::{PartitionId, Slot};
+use edgeward_cluster::{Instant, View, ms, wakes_far_later};
+use edgeward_paxos::{Member, PartitionId, Slot};
 use edgeward_topology::NodeId;
 
 /// By now the Accept was lost, or its follower is of no use, and another is timed.
@@ -51,6 +51,12 @@ impl Lag {
         self.timed.retain(|timed| now - timed.sent_at < LOST);
         std::mem::take(&mut self.longest)
     }
+}
+
+/// Whether the follower's answers are timed.
+pub(crate) fn sets_pace(follower: Member, view: View) -> bool {
+    let is_excused = |node| view.is_slow(node) || wakes_far_later(node, view.me().node, view);
+    view.is_near(follower.node) && view.is_up(follower) && !is_excused(follower.node)
 }
 
 #[cfg(test)]

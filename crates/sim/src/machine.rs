@@ -423,6 +423,7 @@ impl Cluster {
     /// Work takes no time here, so a node is told that it is busy in proportion to its requests.
     fn report_busy(&mut self, id: NodeId) {
         let (now, full_rate) = (self.agenda.now(), self.plan.full_rate);
+        let late = Duration::from_millis(self.faults.has(id, Harm::LateWakes).into());
         let Process { node, measured, .. } = self.running(id);
         if now >= measured.0 + 1000 * MS {
             let totals = node.status().totals;
@@ -430,6 +431,7 @@ impl Cluster {
             let rate = (measured.1 - before) * 1000 * MS / (now - then);
             let busy = Duration::from_micros(rate * u64::from(SATURATED_US) / full_rate);
             node.handle_thread_use(ThreadUse::Busy(busy));
+            node.handle_thread_use(ThreadUse::Woken(late));
         }
     }
 

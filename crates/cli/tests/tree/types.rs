@@ -49,7 +49,6 @@ const PLAIN: &[&str] = &[
     "Slack",
     "Stats",
     "Status",
-    "Strain",
     "Tactics",
     "Target",
     "Totals",

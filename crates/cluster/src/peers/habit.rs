@@ -54,6 +54,7 @@ impl Habits {
             longest: longest.or((now >= self.steady_from).then_some(STEADY_PAUSE)),
             // The shortest may be mostly sleep.
             are_frequent: self.by_length[1].is_frequent && now < self.by_length[1].until,
+            ..Pauses::default()
         }
     }
 

@@ -26,7 +26,7 @@ mod watch;
 
 pub use detector::{Detector, PeerChange};
 pub(crate) use detector::{
-    expected_pauses, is_too_slow, late_turns, set_slow_disks, slow_disks, stalls_often,
+    expected_pauses, is_too_slow, on_thread_use, set_slow_disks, slow_disks, stalls_often,
 };
 pub(crate) use gateways::Gateways;
 pub use gateways::Relay;

@@ -6,7 +6,7 @@ use edgeward_schema::Pauses;
 
 use super::habit::Habits;
 use super::response_time::Margin;
-use crate::thread_use::LateTurns;
+use crate::thread_use::{ThreadRecord, ThreadUse};
 use crate::time::{Instant, TICK};
 use crate::timeouts::{HEARTBEAT, SLOW_HEARTBEAT, STALL};
 
@@ -39,7 +39,7 @@ pub struct OwnPauses {
     is_among_starved: bool,
     /// Likewise.
     are_most_still_late: bool,
-    late_turns: LateTurns,
+    thread: ThreadRecord,
     habits: Habits,
 }
 
@@ -63,16 +63,23 @@ impl OwnPauses {
 
     /// Whether it had a core during its late turns, so that nothing but its own work made them late.
     pub(crate) fn were_own_work(&self) -> bool {
-        self.late_turns.were_own_work()
+        self.thread.were_own_work()
     }
 
-    pub(super) fn late_turns_mut(&mut self) -> &mut LateTurns {
-        &mut self.late_turns
+    pub(super) fn on_thread_use(&mut self, thread: ThreadUse, now: Instant) {
+        self.thread.record(thread, now);
     }
 
     /// The pauses that it expects to go on having.
     pub(crate) fn expected(&self, now: Instant) -> Pauses {
-        self.habits.expected(now)
+        let hindrance = self.thread.hindrance(now);
+        Pauses { hindrance, ..self.habits.expected(now) }
+    }
+
+    /// For how long it has been there to hear its peers' answers. A turn's inputs come before it is known to be late.
+    pub(super) fn listening_for(&self, now: Instant) -> Duration {
+        let is_late = now - self.turn_at > PAUSE;
+        if is_late { Duration::ZERO } else { now + PAUSE - self.judge_from }
     }
 
     /// For how long it has taken all its turns on time.
@@ -127,7 +134,7 @@ impl OwnPauses {
             shortage_until,
             is_among_starved: false,
             are_most_still_late: false,
-            late_turns: LateTurns::default(),
+            thread: ThreadRecord::default(),
             habits: Habits::new(now),
         }
     }
@@ -163,6 +170,7 @@ impl OwnPauses {
         let gap = (now - std::mem::replace(&mut self.turn_at, now)).min(now - tick_at + HEARTBEAT);
         self.congested_until.take_if(|until| *until <= now);
         self.habits.on_turn(gap, now);
+        self.thread.on_turn(gap.min(now - tick_at));
         if gap > PAUSE {
             self.judge_from = now + PAUSE;
             self.margin.note_delay(gap - TICK, now);

@@ -10,7 +10,7 @@ use crate::time::{Instant, ms};
 use crate::timeouts::{DETECTION, HEARTBEAT};
 
 /// The averages below cover about this long.
-const WINDOW: Duration = ms(2000);
+pub(super) const WINDOW: Duration = ms(2000);
 /// A peer is an outlier once it has been late for this share of the window, and until that has fallen
 /// to a fifth of it. One pause stays under it, however long it is.
 const OUTLIER_SHARE: f32 = 0.25;
@@ -66,9 +66,8 @@ impl ResponseTime {
         self.is_outlier
     }
 
-    /// Adds a sample of the time that a vote would take. Over `late_after`, it counts as late.
-    pub(super) fn record(&mut self, sample: Duration, late_after: Duration, now: Instant) {
-        // `late_after` comes from means, so both must be of samples with the same cap.
+    /// Adds a sample of the time that a vote would take, with whether it `is_late`, if that is known.
+    pub(super) fn record(&mut self, sample: Duration, is_late: Option<bool>, now: Instant) {
         let sample = sample.min(WINDOW);
         let gap = now - std::mem::replace(&mut self.sampled_at, now);
         let weight = gap.min(sample + HEARTBEAT).min(WINDOW / 8).div_duration_f32(WINDOW);
@@ -76,7 +75,8 @@ impl ResponseTime {
         // are held to must rise before any of them has become an outlier.
         let step = if sample > self.mean { (8.0 * weight).min(1.0) } else { weight };
         self.mean = self.mean.mul_f32(1.0 - step) + sample.mul_f32(step);
-        self.late_share += (f32::from(sample > late_after) - self.late_share) * weight;
+        let Some(is_late) = is_late else { return };
+        self.late_share += (f32::from(is_late) - self.late_share) * weight;
         self.is_outlier = self.late_share > OUTLIER_SHARE / if self.is_outlier { 5.0 } else { 1.0 };
     }
 
@@ -154,7 +154,7 @@ mod tests {
         let mut answer = |peer: &mut ResponseTime, after_ms, times| {
             for _ in 0..times {
                 now = now + ms(after_ms);
-                peer.record(ms(after_ms), ms(10), now);
+                peer.record(ms(after_ms), Some(after_ms > 10), now);
             }
         };
         answer(&mut peer, 4000, 1);

@@ -236,7 +236,8 @@ impl Table {
         times.sort_unstable();
         // With one neighbour there is no telling which of the two is slow.
         let median = (times.len() > 1).then(|| times[(times.len() - 1) / 2]);
-        let is_slow = neighbours().filter(|it| it.link().finds_me_slow()).count() * 2 > times.len();
+        let against = neighbours().filter(|it| it.link().finds_me_slow()).count();
+        let is_slow = against * 2 > times.len().max(2);
         // Where leaders are packed, the median is that of idle nodes. So a node is late only if it is
         // also much slower than some neighbour that has work to do.
         let most = neighbours().map(|peer| peer.report().load.replicas).max().unwrap_or(0);

@@ -31,7 +31,6 @@ pub use new_disks::without_unreported_disks;
 pub use place::{Profile, Target, Wish, place};
 pub use quota::Quota;
 pub use registrars::registrars;
-pub(crate) use room::is_busy;
-pub use room::{SATURATED_US, lacks_memory};
+pub use room::{SATURATED_US, lacks_memory, wakes_far_later};
 pub use rule::Rule;
 pub use voters::with_enough_voters;

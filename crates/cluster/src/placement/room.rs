@@ -3,13 +3,13 @@
 //! A site's leaders are packed onto its first nodes, because each frame and each sync then carries
 //! more writes. A node is given leaders while it has room, and sheds them only once it is busy or crowded.
 
-use edgeward_schema::{Load, Pauses};
+use edgeward_schema::{Hindrance, Load, Pauses};
 use edgeward_topology::{NodeId, SiteId};
 
+pub(super) use crate::thread_use::BUSY_US;
 use crate::view::{View, pauses_of};
+use crate::wakes::STARVED_GRADE;
 
-/// An input that waits this long for a node's thread shows that batching no longer absorbs the load.
-pub(super) const BUSY_US: u16 = 700;
 /// Under this, the thread has room for more leaders.
 pub(super) const ROOMY_US: u16 = BUSY_US / 4 * 3;
 /// At this point a client is better served by another site than by waiting.
@@ -20,6 +20,8 @@ pub const SATURATED_US: u16 = 5 * BUSY_US;
 /// site of ordinary size, which costs every write more.
 const MOST_LEADERS: u32 = 2304;
 const MOST_LEADERS_OF_A_SPARE: u32 = 32;
+/// So many grades of late wakes are no chance.
+const FAR_LATER: u8 = 2;
 const FULL_CACHE_PERCENT: u8 = 90;
 
 pub(super) fn has_room(load: Load) -> bool {
@@ -46,7 +48,7 @@ pub(super) fn fit_on_one_thread(one: Load, other: Load) -> bool {
 }
 
 /// Whether its thread has more to do than batching absorbs.
-pub(crate) fn is_busy(load: Load) -> bool {
+pub(super) fn is_busy(load: Load) -> bool {
     load.busy_us > BUSY_US
 }
 
@@ -82,9 +84,31 @@ pub(super) fn lacks_cpu(peer: NodeId, view: View) -> bool {
     view.is_short_of_cpu(peer) && (!is_own_delay || is_busy(view.load(peer)))
 }
 
-/// Whether a neighbour stands still so often that requests are better served here, a few milliseconds away.
+/// Whether a neighbour stands still so often, or wakes so late, that requests are better served here, a few
+/// milliseconds away.
 pub(super) fn pauses_more(peer: NodeId, view: View) -> bool {
-    view.is_near(peer) && is_far_steadier(pauses_of(view.me().node, view), pauses_of(peer, view))
+    let me = view.me().node;
+    view.is_near(peer)
+        && (is_far_steadier(pauses_of(me, view), pauses_of(peer, view))
+            || wakes_far_later(peer, me, view))
+}
+
+/// Whether a node's machine is starved or nearly so, and that of the `other` is far better.
+pub fn wakes_far_later(node: NodeId, other: NodeId, view: View) -> bool {
+    grade(node, view) >= (STARVED_GRADE - 1).max(grade(other, view) + FAR_LATER)
+}
+
+/// The same by one more grade, so that the leaders that go to the `other` for it do not come straight back.
+pub(super) fn is_starved_beside(node: NodeId, other: NodeId, view: View) -> bool {
+    grade(node, view) >= STARVED_GRADE.max(grade(other, view) + FAR_LATER + 1)
+}
+
+/// How late the node is woken.
+pub(super) fn grade(node: NodeId, view: View) -> u8 {
+    match pauses_of(node, view).hindrance {
+        Hindrance::LateWakes(grade) => grade,
+        Hindrance::OwnWork => 0,
+    }
 }
 
 /// Whether leaders are better off on a node that has `these` pauses than on one that has `those`.

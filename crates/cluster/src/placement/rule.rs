@@ -20,7 +20,7 @@ pub enum Rule {
     Pin,
     /// A member is lost or draining, members share a host or a site, or a nearer zone could hold a group.
     Repair,
-    /// The leader's node is busy or crowded or often stands still, and another would do better.
+    /// The leader's node is busy, crowded or starved, or often stands still, and another would do better.
     Shed,
     /// An earlier node of the leader's site has room for the partition.
     Pack,

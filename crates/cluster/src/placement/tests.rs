@@ -3,15 +3,19 @@
 use std::time::Duration;
 
 use edgeward_paxos::{Configuration, Incarnation, Member};
-use edgeward_schema::{Address, Catalog, Failure, Header, Health, IncarnationRecord, Load, Pace};
+use edgeward_schema::{
+    Address, Catalog, Delays, Failure, Header, Health, Hindrance, IncarnationRecord, Level, Load,
+    Pace, Pauses,
+};
 use edgeward_topology::{NodeId, NodeState, SiteId, Topology, TopologyFile};
 use rand::prelude::*;
 
 use super::room::{SATURATED_US, takes_arrivals};
 use super::{Busyness, Profile, Quota, Rule, Target, Wish, place};
 use crate::marks::Marks;
-use crate::peers::Route;
+use crate::peers::{Route, on_thread_use};
 use crate::settings::Settings;
+use crate::thread_use::ThreadUse;
 use crate::time::{Instant, Now};
 use crate::view::{Knowledge, View};
 
@@ -29,6 +33,8 @@ enum Given {
     Slow(u16, u64),
     /// The node was slow until a second ago.
     Recovered(u16),
+    /// The node's machine wakes it 1.5 ms late.
+    Starved(u16),
     /// The node's last answers were read late.
     Late(u16),
     Wiped(u16),
@@ -166,8 +172,7 @@ fn load(node: NodeId, givens: &[Given]) -> Load {
     load
 }
 
-/// What `me` knows at the time [`LONG`].
-fn knowledge(me: NodeId, givens: &[Given]) -> Knowledge {
+fn catalog(givens: &[Given]) -> Catalog {
     let addresses = |node| (format!("{node}:1"), format!("{node}:2"));
     let zones: u16 = if givens.iter().any(|it| matches!(it, Given::OtherZones)) { 3 } else { 1 };
     let round_trip_ms = |from: usize, to| 20 * from.abs_diff(to) as u32;
@@ -182,7 +187,15 @@ fn knowledge(me: NodeId, givens: &[Given]) -> Knowledge {
             }
         }
     }
-    let catalog = Catalog::founding(Topology::new(file).unwrap());
+    Catalog { level: Level::NEWEST, ..Catalog::founding(Topology::new(file).unwrap()) }
+}
+
+/// What `me` knows at the time [`LONG`].
+fn knowledge(me: NodeId, givens: &[Given]) -> Knowledge {
+    let catalog = catalog(givens);
+    let nodes = Vec::from_iter(catalog.topology.nodes().map(|it| it.id));
+    let is_starved =
+        |node: NodeId| givens.iter().any(|it| matches!(it, Given::Starved(it) if *it == node.0));
     let (position, watermarks, now): (_, _, Now) = Default::default();
     let mut known = Knowledge::new(
         Settings::new(me),
@@ -202,10 +215,17 @@ fn knowledge(me: NodeId, givens: &[Given]) -> Knowledge {
             known.peers_mut().on_turn(Instant(0) + Duration::from_secs(second), Instant(0));
         }
     }
-    for node in (0..zones * NODES).map(NodeId).filter(|node| *node != me) {
+    for _ in (0..LONG.as_secs()).filter(|_| is_starved(me)) {
+        on_thread_use(known.peers_mut(), ThreadUse::Woken(Duration::from_micros(1500)), Instant(0));
+    }
+    for node in nodes.into_iter().filter(|node| *node != me) {
         let (mut header, mut at) = (Header::default(), Instant(0));
         (header.from, header.load) = (Member::founding(node), load(node, givens));
-        header.sequence = 1;
+        (header.sequence, header.level) = (1, Level::NEWEST);
+        if is_starved(node) {
+            let pauses = Pauses { hindrance: Hindrance::LateWakes(5), ..Pauses::default() };
+            header.link.delays = Delays::new(Duration::ZERO, pauses);
+        }
         for given in givens {
             match *given {
                 Given::Down(it, seconds) if it == node.0 => {
@@ -298,6 +318,16 @@ const CASES: &[(&[Given], &[Handoff])] = {
         // Once it has recovered, only the partitions that had to leave it wait.
         (&[Recovered(3), Drawn(1)], &[(Follow, 3, [0, 3, 6])]),
         (&[Recovered(3), Drawn(1), Inherited], &[]),
+        // Leaders leave a starved machine for their followers, if those are better off and have room.
+        (&[Starved(0), Moved(6)], &[(Shed, 3, [0, 3, 6])]),
+        (&[Starved(0), Moved(4)], &[]),
+        (&[Starved(0), Rate(25_000.0), Moved(6)], &[(Shed, 3, [0, 3, 6])]),
+        (&[Starved(0), Starved(3), Moved(6)], &[(Shed, 6, [0, 3, 6])]),
+        (&[Starved(0), Serves(3, 16_000), Moved(6)], &[(Shed, 6, [0, 3, 6])]),
+        (&[Starved(0), Pinned(0)], &[]),
+        (&[Starved(3), Drawn(1)], &[]),
+        (&[Starved(0), Members([1, 3, 6])], &[]),
+        (&[Slow(3, 25), Starved(4), Starved(5), Down(9, 1), Down(10, 1), Down(11, 1)], &[]),
         // Load.
         (&[Serves(0, 30_000), Moved(11)], &[(Shed, 1, [1, 3, 6])]),
         (&[Serves(0, 30_000), Moved(9)], &[]),

@@ -2,7 +2,9 @@
 
 use edgeward_cluster::{Liveness, Relay, Route, TICK, ms};
 use edgeward_paxos::{Incarnation, Member, Reach};
-use edgeward_schema::{Catalog, Header, Health, Hearing, Load, LogRecord, Pace, Pauses};
+use edgeward_schema::{
+    Catalog, Delays, Header, Health, Hearing, Hindrance, Level, Load, LogRecord, Pace, Pauses,
+};
 use edgeward_topology::{NodeId, Topology, TopologyFile, ZoneId};
 
 use crate::script::{NEIGHBOURS, Script, Start, member, topology};
@@ -149,18 +151,43 @@ fn a_node_is_slow_if_most_of_its_neighbours_find_it_so_and_nobody_is_if_all_are_
 }
 
 #[test]
-fn a_node_that_is_busy_with_an_outage_finds_no_further_neighbour_slow_and_clears_none() {
+fn a_late_neighbour_is_slow_unless_it_is_full_or_only_as_late_as_its_starved_machine() {
+    use Hindrance::{LateWakes, OwnWork};
     let mut script = Script::serving();
-    let liveness = [(true, 60), (false, 60), (true, 60), (true, 2)].map(|(is_busy, took)| {
-        script.is_busy_with_outage = is_busy;
+    script.headers[1].level = Level::FIFTH;
+    for (hindrance, took, expected) in [
+        (OwnWork, 60, Liveness::Up),
+        (LateWakes(4), 30, Liveness::Up),
+        (LateWakes(3), 30, Liveness::Slow),
+        (LateWakes(0), 2, Liveness::Up),
+        (LateWakes(6), 60, Liveness::Slow),
+    ] {
+        script.headers[1].link.delays =
+            Delays::new(ms(0), Pauses { hindrance, ..Pauses::default() });
         for _ in 0..500 {
             script.stand_still(TICK);
             script.answer(1, ms(took));
             script.answer(2, ms(2));
         }
-        script.liveness(1)
-    });
-    assert_eq!(liveness, [Liveness::Up, Liveness::Slow, Liveness::Slow, Liveness::Up]);
+        assert_eq!(script.liveness(1), expected, "{hindrance:?}");
+    }
+}
+
+#[test]
+fn a_node_that_stands_still_now_and_then_judges_its_neighbours_in_between() {
+    for (took, expected) in [(60, Liveness::Slow), (2, Liveness::Up)] {
+        let mut script = Script::serving();
+        for _ in 0..10 {
+            script.stand_still(ms(150));
+            script.answer(1, ms(150 + took));
+            for _ in 0..25 {
+                script.stand_still(TICK);
+                script.answer(1, ms(took));
+                script.answer(2, ms(2));
+            }
+        }
+        assert_eq!(script.liveness(1), expected);
+    }
 }
 
 #[test]

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use edgeward_cluster::{
-    Cluster, Liveness, Now, Output, Past, Phase, Relay, Route, Settings, Strain, TICK, ms,
+    Cluster, Liveness, Now, Output, Past, Phase, Relay, Route, Settings, TICK, ms,
 };
 use edgeward_paxos::{Member, Reach};
 use edgeward_schema::{Header, LinkReport, LogRecord, Pace, PeerMessage, Position};
@@ -52,7 +52,6 @@ pub(crate) struct Script {
     pub(crate) logged: Vec<LogRecord>,
     /// Each peer that was reported as changed, and whether as up.
     pub(crate) changes: Vec<(u16, bool)>,
-    pub(crate) is_busy_with_outage: bool,
     pub(crate) superseded_by: Option<NodeId>,
     now: Now,
 }
@@ -77,7 +76,7 @@ impl Script {
             link: LinkReport { wants: Pace::Fast, ..LinkReport::default() },
             ..Header::default()
         };
-        let (sent, heartbeats, probes, logged, changes, is_busy_with_outage) = Default::default();
+        let (sent, heartbeats, probes, logged, changes) = Default::default();
         let (headers, routes) = ((0..12).map(header).collect(), [Route::Direct; 12]);
         let mut script = Self {
             cluster,
@@ -88,7 +87,6 @@ impl Script {
             probes,
             logged,
             changes,
-            is_busy_with_outage,
             superseded_by: None,
             now,
         };
@@ -172,10 +170,7 @@ impl Script {
         cluster.begin_turn(Default::default());
         cluster.take_new_catalog();
         cluster.check_health(Duration::ZERO);
-        cluster.on_tick(Strain {
-            is_busy_with_outage: self.is_busy_with_outage,
-            has_taken_over: false,
-        });
+        cluster.on_tick();
         self.changes.extend(cluster.take_peer_changes().iter().map(|it| (it.node.0, it.up)));
         while let Some(output) = cluster.poll_output() {
             match output {

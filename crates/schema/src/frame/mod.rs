@@ -16,7 +16,7 @@ use edgeward_paxos::{Bulk, Message, PartitionId, Round};
 use edgeward_topology::NodeId;
 use serde::{Deserialize, Serialize};
 
-pub use delays::{Delays, Pauses};
+pub use delays::{Delays, Hindrance, Pauses};
 pub use election::{KnownLeader, PreVote, PreVoteReply};
 pub use header::{GroupMask, Header, Health, Hearing, LinkReport, Load, NodeMask, Pace, Position};
 pub use link::{Delivery, Lane, Loss, Relayed};

@@ -110,11 +110,6 @@ impl Gauge {
         now < self.storm_until
     }
 
-    /// Whether it has lately had a storm of work, and another zone's loss or return explains that.
-    pub(crate) fn is_busy_with_outage(&self, view: View) -> bool {
-        self.storm(view.now()) > Storm::None && self.outages.is_under_way(view)
-    }
-
     /// Whether a failure or a return explains a storm, or a shift of the load. A neighbour that stops
     /// moves its load here with no storm, if it leads only a few busy partitions.
     pub(crate) fn is_recovering(&self, is_after_failure: bool, view: View) -> bool {

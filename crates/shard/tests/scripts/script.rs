@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use edgeward_cluster::{
-    Cluster, MemoryBudget, Now, Past, PeerChange, Route, Settings, Strain, TICK, first_floor, ms,
+    Cluster, MemoryBudget, Now, Past, PeerChange, Route, Settings, TICK, first_floor, ms,
 };
 use edgeward_paxos::{Ballot, Configuration, Era, Floor, Member, Moment};
 use edgeward_schema::issued::Forgotten;
@@ -238,7 +238,7 @@ impl Script {
 
     /// A peer says that the cluster has agreed on this time.
     pub(crate) fn agree_on_time(&mut self, unix_ms: u64) {
-        self.cluster.on_tick(Strain::default());
+        self.cluster.on_tick();
         let reply = TimeReply {
             reached_ms: None,
             since_jump_ms: None,

@@ -40,6 +40,8 @@ pub enum Harm {
     Starve(u64),
     /// With [`Self::Starve`]: the process has a core, and it is its own work that makes its turns so long.
     Toil,
+    /// The process is told that its machine wakes it a millisecond late, as on a half stolen one.
+    LateWakes,
     /// Frames between the nodes and these others are lost.
     Cut(Nodes, Way),
     /// Links to all other nodes go down and up, for this many milliseconds each.

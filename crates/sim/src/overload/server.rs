@@ -22,6 +22,8 @@ use crate::stopwatch::{USUAL_STEP, stopwatch};
 
 /// A turn begins at least this long after the one before began, as on a busy node that naps.
 const NAP: Micros = MS;
+/// The server reads its thread's CPU time this often.
+const STRETCH: Micros = 50 * MS;
 /// The server's own bounds on what one turn reads from its peers, and from each stream.
 const MESSAGES_PER_TURN: usize = 8192;
 const CALLS_PER_TURN: usize = 256;
@@ -44,6 +46,8 @@ pub(super) struct Server {
     free_at: Micros,
     wake_at: Micros,
     report: Report,
+    /// When the node was last told for how long its thread had run, and the work since.
+    stretch: (Micros, Micros),
     counts: Counts,
 }
 
@@ -121,6 +125,7 @@ impl Server {
             free_at: 0,
             wake_at: Micros::MAX,
             report: Report::default(),
+            stretch: (0, 0),
             counts: Counts::default(),
         }
     }
@@ -198,6 +203,7 @@ impl Server {
             agenda.after(end + distance - start, event);
         }
         self.start_disk_work(end, agenda);
+        self.report_stretch(work, end);
 
         self.report.period.on_turn(work);
         self.fullness.1.on_turn(work);
@@ -245,6 +251,15 @@ impl Server {
         }
         if let Some(busy) = self.fullness.1.take_busy(Fullness::PERIOD_US, now) {
             self.fullness.0.on_period(busy);
+        }
+    }
+
+    fn report_stretch(&mut self, work: Micros, now: Micros) {
+        self.stretch.1 += work;
+        if now >= self.stretch.0 + STRETCH {
+            let (start, work) = std::mem::replace(&mut self.stretch, (now, 0));
+            let [running, elapsed] = [work, now - start].map(Duration::from_micros);
+            self.node.handle_thread_use(node::ThreadUse::Ran { running, elapsed });
         }
     }
 

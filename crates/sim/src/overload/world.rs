@@ -42,6 +42,8 @@ pub struct Overload {
     pub requests_per_s: u64,
     /// What happens once that load is steady.
     pub trouble: Trouble,
+    /// A node that also shares its core with so many busy loops, from so many ms into the trouble to its end.
+    pub also_starved: Option<(NodeId, u64, u64)>,
     /// How long the trouble lasts.
     pub trouble_ms: u64,
     /// What is added to the load for a second when it ends, as by players who have waited for that.
@@ -83,6 +85,7 @@ impl Overload {
             slowness: 1,
             requests_per_s: 10_000,
             trouble,
+            also_starved: None,
             trouble_ms,
             surge_per_s: 0,
             visits: false,
@@ -170,6 +173,10 @@ impl Overload {
                 hardware.share_disk(self.trouble_span());
             }
             _ => {}
+        }
+        if let Some((_, busy_loops, from_ms)) = self.also_starved.filter(|it| it.0 == node) {
+            let Range { start, end } = self.trouble_span();
+            hardware.share_core(start + from_ms * MS..end, busy_loops);
         }
         hardware
     }

@@ -123,6 +123,14 @@ fn a_site_that_is_starved_harder_fails_no_request_either() {
     }
 }
 
+/// Its site's leaders leave it, but it stays a follower of all the others'.
+#[test]
+fn a_starved_follower_holds_back_no_client_of_a_sound_leader() {
+    let story = Overload::new(Trouble::Starved(first(1), 22), 10_000);
+    let outcome = Story(Overload { shape: [3, 1], after_ms: 0, ..story }, USUAL).run();
+    assert!(outcome.late_share_from(5) < 0.001, "{outcome}");
+}
+
 /// A node that still serves over half of its load was once taken for one that is offered too much.
 #[test]
 fn a_slight_slowdown_of_all_nodes_fails_no_request() {
@@ -334,6 +342,16 @@ fn a_zone_with_nothing_to_spare_fails_no_request_during_urgent_repairs() {
     assert!(outcome.seconds[..10].iter().all(|it| it.failed == 0), "it is too much anyway");
     let refused: u64 = outcome.seconds[10..].iter().map(|it| it.overloaded).sum();
     assert!(refused == 0, "{refused} requests were refused during the urgent repairs");
+}
+
+/// The node gets a third of its core, from the moment that the repairs begin.
+#[test]
+fn a_node_that_is_starved_during_an_outage_fails_no_request() {
+    for seed in 0..3 {
+        let also_starved = Some((NodeId(0), 2, 5000));
+        let story = Overload { seed, also_starved, after_ms: 0, ..outage(2500, 2800, 16_000) };
+        assert_eq!(Story(story, USUAL).run().failed(), 0, "seed {seed}");
+    }
 }
 
 /// The load is light, but each disk stands still for up to 2.5 s every few seconds.

@@ -78,6 +78,33 @@ fn nothing_moves_if_all_the_nodes_that_have_work_are_slow() -> Result<(), Violat
 }
 
 #[test]
+fn leaders_stay_off_a_starved_site_with_no_election_or_copy_until_it_is_well()
+-> Result<(), Violation> {
+    let mut cluster = zone(3, 3)?;
+    let (members, elections) = (cluster.members(0), cluster.tally().get(Rare::Reelected));
+    cluster.inflict(Harm::LateWakes.on((0..3).map(NodeId).collect::<Nodes>()));
+    play(&mut cluster, COUNT, 25_000)?;
+    assert_eq!(led_by_first(&cluster), 0);
+    assert_eq!(play(&mut cluster, COUNT, 60_000)?, [0; COUNT]);
+    assert!((0..COUNT).all(|partition| cluster.members(partition) == members));
+    assert_eq!(cluster.tally().get(Rare::Reelected), elections);
+    cluster.heal();
+    play(&mut cluster, COUNT, 40_000)?;
+    assert_eq!(led_by_first(&cluster), COUNT);
+    cluster.finish()
+}
+
+/// The idle nodes of a crowded machine are woken on time.
+#[test]
+fn nothing_moves_if_all_the_nodes_that_have_work_are_starved() -> Result<(), Violation> {
+    let mut cluster = zone(3, 3)?;
+    cluster.inflict(Harm::LateWakes.on(cluster.members(0)));
+    assert_eq!(play(&mut cluster, COUNT, 40_000)?, [0; COUNT]);
+    cluster.heal();
+    cluster.finish()
+}
+
+#[test]
 fn a_short_pause_moves_only_partitions_in_use_and_those_at_most_twice() -> Result<(), Violation> {
     let mut cluster = zone(3, 3)?;
     cluster.inflict_for(Harm::Pause.on(FIRST), 300);

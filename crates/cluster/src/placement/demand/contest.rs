@@ -263,7 +263,8 @@ impl<P: Copy + Eq> Rivals<P> {
             let needed = beyond_chance((own - strays).max(0.0), total).max(fewest);
             Run { place, length: 0, reads: 0, needed, since: now, is_named: false }
         });
-        if run.place == place && (counts || run.reads < READS_IN_RUN) {
+        let most_reads = READS_IN_RUN + u32::from(run.needed == RUN_FROM_SETTLED);
+        if run.place == place && (counts || run.reads < most_reads) {
             (run.length, run.reads) = (run.length + 1, run.reads + u32::from(!counts));
         }
     }
