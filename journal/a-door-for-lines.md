@@ -28,4 +28,16 @@ Three nodes and the buyers on four cores of a busy machine, one run each. These 
 
 A fixed room still fell into the refusals as the crowd arrived. A fixed small one would slow a shop whose buyers are far away.
 
-**Test.** The simulator's `a_crowd_waits_at_the_door_of_a_full_line_and_is_served_or_turned_away_in_time`.
+## Trades that meet in several partitions
+
+The door did nothing for [those](shops.md#two-changes-that-were-not-taken). Each takes some of its keys and loses others, and in a crowd all do. But such trades can only go one at a time anyway.
+So a coordinator now begins no attempt whose keys its other attempts want in two partitions or more. It waits there, by the same rule of half its time. A purchase meets the others only at the shop, and is not held back.
+
+| trades a second, among 200 partitions and three coordinators | one open call | the crowd, before | after |
+|---|--:|--:|--:|
+| 32 parts, 150 open calls | 44 to 52 | 0, 0 | 18 |
+| 4 parts, 3,000 open calls | 54 to 60 | 2.1, 0.5 | 120 |
+
+Coordinators still undo each other's trades, which is probably why 18 is not 50. A crowd that is spread over dozens of them should gain little. That was not run.
+
+**Tests.** The simulator's `a_crowd_waits_at_the_door_of_a_full_line_and_is_served_or_turned_away_in_time`, and `a_crowd_of_trades_that_meet_in_many_partitions_is_served_in_turn`.

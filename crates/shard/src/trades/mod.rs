@@ -8,6 +8,7 @@ mod backoff;
 mod errand;
 mod mistakes;
 mod reading;
+mod rivals;
 mod room;
 mod settlements;
 
@@ -15,14 +16,16 @@ use std::collections::BTreeMap;
 
 use edgeward_cluster::View;
 use edgeward_partition::RequestKey;
-use edgeward_schema::{Answer, Failure, Operation, Response, Stage};
+use edgeward_paxos::PartitionId;
+use edgeward_schema::{Answer, Failure, Level, Operation, Response, Stage};
 
-use crate::requests::TradeAsker;
+use crate::requests::{Place, TradeAsker};
 use crate::traffic::{TradeEvent, Traffic};
 use attempt::Attempt;
 use errand::{Errand, Progress};
 pub(crate) use mistakes::distort;
 use reading::Reading;
+use rivals::Rivals;
 use settlements::Settlements;
 
 /// Each call and settlement has a request in the table, which therefore bounds them.
@@ -32,6 +35,7 @@ pub(crate) struct Trades {
     calls: BTreeMap<u64, (RequestKey, Call)>,
     last_number: u64,
     settlements: Settlements,
+    rivals: Rivals,
 }
 
 enum Call {
@@ -53,7 +57,56 @@ impl Trades {
     /// Begins an attempt at a client's trade, whose level and keyspaces the catalog has.
     #[cold]
     pub(crate) fn begin(&mut self, key: RequestKey, traffic: &mut Traffic, view: View) {
-        self.begin_unless(None, key, traffic, view);
+        if let Some(at) = self.begin_or_rest(key, None, traffic, view) {
+            self.rivals.wait(key, at, view);
+        }
+    }
+
+    /// Returns the partition at which the call must wait for its [`Rivals`], if it must.
+    fn begin_or_rest(
+        &mut self,
+        key: RequestKey,
+        waits_at: Option<PartitionId>,
+        traffic: &mut Traffic,
+        view: View,
+    ) -> Option<PartitionId> {
+        let (pending, now) = (traffic.requests_mut().get_mut(key)?, view.now());
+        let Operation::Trade(trade) = pending.operation() else { return None };
+        let may_wait = view.catalog().level >= Level::FOURTH && !trade.only_reads();
+        let obstacle = may_wait.then(|| self.rivals.obstacle(trade, waits_at, now)).flatten();
+        // In a crowd, all would otherwise have their turns just too late.
+        let latest = pending.arrived_at() + pending.timeout() / 2;
+        match obstacle {
+            None => {
+                waits_at.inspect(|_| pending.set_place(Place::Held));
+                self.begin_unless(None, key, traffic, view);
+            }
+            Some(_) if now >= latest => traffic.fail(key, Failure::Contended, view),
+            Some(_) => {
+                pending.set_place(Place::Resting { until: latest.min(now + rivals::COUNTS_FOR) });
+                return obstacle;
+            }
+        }
+        None
+    }
+
+    /// Begins the calls that were waiting for this one's attempt.
+    fn make_way(&mut self, key: RequestKey, traffic: &mut Traffic, view: View) {
+        for id in self.rivals.end(key) {
+            while let Some(next) = self.rivals.next_at(id, view) {
+                let place = traffic.requests().get(next).map(|it| it.place());
+                if next == key || !matches!(place, Some(Place::Resting { .. })) {
+                    continue;
+                }
+                match self.begin_or_rest(next, Some(id), traffic, view) {
+                    Some(at) if at == id => {
+                        self.rivals.put_back(next, id, view);
+                        break;
+                    }
+                    other => other.into_iter().for_each(|at| self.rivals.wait(next, at, view)),
+                }
+            }
+        }
     }
 
     fn begin_unless(
@@ -73,6 +126,9 @@ impl Trades {
         }
         if !edgeward_schema::trade::has_lasting_decider(&trade) {
             return traffic.fail(key, Failure::BadDecider, view);
+        }
+        if !trade.only_reads() {
+            self.rivals.begin(key, &trade, view.now());
         }
         self.last_number += 1;
         let errand = &mut Errand::new(key, self.last_number, &mut self.settlements, traffic, view);
@@ -120,6 +176,7 @@ impl Trades {
                     &mut Errand::new(key, self.last_number, &mut self.settlements, traffic, view);
                 let next = Call::Changing(Box::new(attempt.after_crowd(part, errand)));
                 self.calls.insert(self.last_number, (key, next));
+                return;
             }
             // Earlier attempts have left this one too little time.
             Progress::Done(Err(Failure::Unavailable(_)))
@@ -133,5 +190,6 @@ impl Trades {
             }
         }
         self.calls.remove(&number);
+        self.make_way(key, traffic, view);
     }
 }

@@ -99,6 +99,21 @@ fn a_crowd_waits_at_the_door_of_a_full_line_and_is_served_or_turned_away_in_time
 }
 
 #[test]
+fn a_crowd_of_trades_that_meet_in_many_partitions_is_served_in_turn() -> Result<(), Violation> {
+    let (mut market, buyers) = open_shop(0)?;
+    let calls = Vec::from_iter((0..BUYERS).map(|first| {
+        let parts =
+            (0..12).map(|it| (&buyers[(first + it * (1 + first % 4)) % BUYERS], add("gold", 1)));
+        let trade = market.cluster.draw_trade(COORDINATOR, &Vec::from_iter(parts));
+        market.cluster.begin_asking(None, COORDINATOR, &buyers[first], trade)
+    }));
+    market.cluster.wait_until(|it| calls.iter().all(|call| it.answer_to(*call).is_some()))?;
+    let served = calls.iter().filter(|it| matches!(market.cluster.answer_to(**it), Some(Ok(_))));
+    assert_eq!(served.count(), BUYERS);
+    market.cluster.finish()
+}
+
+#[test]
 fn a_line_is_whole_whenever_its_shops_zone_or_its_coordinator_loses_power() -> Result<(), Violation>
 {
     for (after_ms, is_shop) in (40..400).step_by(30).zip([true, false].into_iter().cycle()) {
