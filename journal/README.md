@@ -134,6 +134,7 @@ Older entries use older words. [The usual names](usual-names.md) lists what each
 - [Quiet spare nodes](quiet-spares.md): calls for distant leaders go through the site's own, and spare nodes are watched slowly.
 - [Steady replication in batches](batches.md): one message and one vote for many partitions, and what was left unbuilt.
 - [Cheaper writes](cheaper-writes.md): a flat profile, what each small step gained, and why the batch is still not the log's record.
+- [One site's most](one-sites-most.md): its ceiling and its limit, why overload falls on the clients, and smaller waves.
 - [A lean loop for the peer links](lean-peer-loop.md): sockets on the node's own task gained nothing.
 - [TCP or QUIC](tcp-or-quic.md): which keeps writes quick when packets are lost.
 - [Names and dialling](names-and-dialling.md): last good addresses, one name for all nodes, and forwarded ports.

@@ -50,6 +50,17 @@ The first two runs before it failed 11,754 and 908 requests, and no other run an
 
 The simulator's stories of overload pass unchanged.
 
+On twelve machines, the build with 125 ms ran in pairs with the one before it. At the customer's load no busiest site lost over 32% of its time, and neither build failed a request. So the first case has not been seen mended there.
+
+| a zone is lost at three times that load, under much steal | before | after |
+|---|---|---|
+| failed elsewhere | 442,469; 361,102 | 296,449; 252,738 |
+| recovery, p99, ms | 18,612; 7,832 | 2,441; 2,851 |
+| the zone's return, p99, ms | 954; 1,212 | **3,047; 3,146** |
+| failed elsewhere, in three earlier pairs whose cluster ran at level 1 | 111,771; 177,949; 707,853 | 378,833; 378,135; 416,023 |
+
+The busiest node's thread was full in those, so they say little about this change. The slower return is not traced.
+
 ## What is left
 
 - A node whose turns are long with elections has no time to spare, so its streams still have only 40 / d.

@@ -320,4 +320,14 @@ mod tests {
             assert!((500..=750).contains(&after_ms), "{after_ms} ms after {start_ms}, at {usual}");
         }
     }
+
+    mod known_issues {
+        use super::*;
+
+        #[test]
+        #[should_panic(expected = "the flood waits")]
+        fn a_recovery_is_no_excuse_for_a_flood_of_many_partitions() {
+            assert!(flood(1000, true, &[(60, 20); 4]).ends_with('x'), "the flood waits");
+        }
+    }
 }
