@@ -32,7 +32,8 @@ impl TestCluster {
     fn until_noted_as_passed(&self, time: &str) {
         let until_ms = |it: PathBuf| {
             let name = it.file_name()?.to_str()?.strip_prefix("passed.")?;
-            name.split('.').nth(1)?.parse().ok()
+            // A file has that mark until it is whole, and a recorder that is killed then leaves no note.
+            name.split('.').nth(1).filter(|_| !name.contains('#'))?.parse().ok()
         };
         until("the recorder notes that it is past", || {
             self.in_trail().filter_map(until_ms).any(|it| *timestamp(it) > *time)
