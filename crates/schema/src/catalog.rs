@@ -7,15 +7,16 @@ use std::ops::Bound;
 use bytes::Bytes;
 use edgeward_paxos::Floor;
 use edgeward_store::Level;
-use edgeward_topology::{NodeId, Tolerance, Topology, Zone, ZoneId};
-use serde::Serialize;
-use serde::de::DeserializeOwned;
+use edgeward_topology::{NodeId, Tolerance, Topology, TopologyFile, Zone, ZoneId};
+use serde::de::{DeserializeOwned, Error as _};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use crate::catalog_bytes;
 use crate::edition::{
     Binding, Legacy, Refusal, Restore, Stage, full_name, number, public_name, stored_name,
 };
 use crate::feed::{Feed, Reach};
+use crate::keyspace::{DEFAULT_RESULT_TTL_MS, Fence, Keyspace, best_tolerance};
+use crate::stored::catalog::StoredCatalog;
 use crate::stored::{decode, encode};
 
 /// The keyspace of the root and directory partitions. Servers keep clients out of it.
@@ -28,7 +29,6 @@ pub const SYSTEM_KEYSPACE: &str = "_system";
 /// every node by itself.
 pub const CATALOG_KEY: &[u8] = b"catalog";
 
-const DEFAULT_RESULT_TTL_MS: u64 = 120_000;
 /// With a zone's name after it, the extra which says that the zone has run since it was last fenced.
 const RETURNED: &str = "returned/";
 /// Its value, if the zone has only had disks given up.
@@ -85,49 +85,6 @@ pub struct Catalog {
     pub refounded: Vec<Floor>,
     /// By their keyspaces' public names. They need level 4.
     pub feeds: BTreeMap<String, Feed>,
-}
-
-/// Tells a zone that comes back after all that its partitions of a keyspace may have been replaced.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Fence {
-    /// The zone's name.
-    pub zone: String,
-    /// The keyspace's name.
-    pub keyspace: String,
-    /// The catalog's version when this last changed.
-    pub catalog_version: u64,
-    /// Whether the directory shows every partition that is written off. Until then the zone serves
-    /// none of the keyspace, and afterwards those that the directory still names.
-    pub is_settled: bool,
-}
-
-impl Fence {
-    pub fn encloses(&self, node: NodeId, topology: &Topology) -> bool {
-        topology.node(node).is_some_and(|node| topology.zone(node.zone).name == self.zone)
-    }
-}
-
-/// What the partitions of one keyspace have in common.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Keyspace {
-    /// The failures that they survive.
-    pub tolerance: Tolerance,
-    /// How long after its issue a request ID's result is kept.
-    pub result_ttl_ms: u64,
-    /// The zones that they are confined to, by name. Empty for all.
-    pub zones: Vec<String>,
-}
-
-impl Keyspace {
-    /// With the default result time, and not confined.
-    pub fn new(tolerance: Tolerance) -> Self {
-        Self { tolerance, result_ttl_ms: DEFAULT_RESULT_TTL_MS, zones: Vec::new() }
-    }
-
-    /// Whether its partitions may have members in `zone`.
-    pub fn allows(&self, zone: &Zone) -> bool {
-        self.zones.is_empty() || self.zones.contains(&zone.name)
-    }
 }
 
 impl Catalog {
@@ -449,12 +406,62 @@ impl Catalog {
 
     /// The value for [`CATALOG_KEY`].
     pub fn encode(&self) -> Bytes {
-        catalog_bytes::write(self)
+        let Self {
+            version,
+            layout_version,
+            level,
+            topology,
+            keyspaces,
+            extras,
+            fences,
+            refounded,
+            feeds,
+        } = self.clone();
+        let keyspace = |(name, Keyspace { tolerance, result_ttl_ms, zones })| {
+            (name, (tolerance, result_ttl_ms, zones))
+        };
+        let fence = |Fence { zone, keyspace, catalog_version, is_settled }| {
+            (zone, keyspace, catalog_version, is_settled)
+        };
+        encode(&StoredCatalog {
+            version,
+            layout_version,
+            hosts: topology.nodes().filter_map(|it| Some((it.id, it.host_name.clone()?))).collect(),
+            topology: TopologyFile::from(topology).into(),
+            keyspaces: keyspaces.into_iter().map(keyspace).collect(),
+            extras,
+            fences: fences.into_iter().map(fence).collect(),
+            refounded,
+            level,
+            feeds,
+        })
     }
 
     /// Reads what [`Self::encode`] wrote.
     pub fn decode(bytes: &[u8]) -> Option<Self> {
-        catalog_bytes::read(bytes)
+        let stored: StoredCatalog = decode(bytes).ok()?;
+        let mut file = TopologyFile::from(stored.topology);
+        file.nodes_mut().for_each(|node| node.host = stored.hosts.get(&node.id).cloned());
+        let keyspace = |(name, (tolerance, result_ttl_ms, zones))| {
+            (name, Keyspace { tolerance, result_ttl_ms, zones })
+        };
+        let fence = |(zone, keyspace, catalog_version, is_settled)| Fence {
+            zone,
+            keyspace,
+            catalog_version,
+            is_settled,
+        };
+        Some(Self {
+            version: stored.version,
+            layout_version: stored.layout_version,
+            level: stored.level,
+            topology: Topology::new(file).ok()?,
+            keyspaces: stored.keyspaces.into_iter().map(keyspace).collect(),
+            extras: stored.extras,
+            fences: stored.fences.into_iter().map(fence).collect(),
+            refounded: stored.refounded,
+            feeds: stored.feeds,
+        })
     }
 }
 
@@ -719,12 +726,18 @@ impl Catalog {
     }
 }
 
-/// The most of `wanted` that `holds`. Surviving a node comes first, then zones, then more nodes.
-pub fn best_tolerance(wanted: Tolerance, holds: impl Fn(Tolerance) -> bool) -> Tolerance {
-    let all =
-        (0..=wanted.f_d).flat_map(|f_d| (0..=wanted.f_z).map(move |f_z| Tolerance { f_d, f_z }));
-    let best = all.filter(|it| holds(*it)).max_by_key(|it| (it.f_d.min(1), it.f_z, it.f_d));
-    best.unwrap_or(Tolerance { f_d: 0, f_z: 0 })
+/// Inside a message it is a string of bytes, so that it can gain fields at its end there too.
+impl Serialize for Catalog {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        self.encode().serialize(serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for Catalog {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        Self::decode(&Bytes::deserialize(deserializer)?)
+            .ok_or_else(|| D::Error::custom("the catalog cannot be read"))
+    }
 }
 
 #[cfg(test)]

@@ -10,7 +10,6 @@
 
 pub mod birth_record;
 mod catalog;
-mod catalog_bytes;
 pub mod creation;
 mod descriptor;
 pub mod edition;
@@ -18,6 +17,7 @@ pub mod feed;
 mod frame;
 pub mod homes;
 pub mod issued;
+mod keyspace;
 pub mod marker;
 mod marks;
 pub mod name_index;
@@ -30,7 +30,7 @@ mod stored;
 mod timing;
 pub mod trade;
 
-pub use catalog::{CATALOG_KEY, Catalog, Fence, Keyspace, SYSTEM_KEYSPACE, best_tolerance};
+pub use catalog::{CATALOG_KEY, Catalog, SYSTEM_KEYSPACE};
 pub use descriptor::{Descriptor, is_directory_tombstone};
 pub use edgeward_store::Level;
 pub use edgeward_store::limits::percent_full;
@@ -41,6 +41,7 @@ pub use frame::{
     Position, PreVote, PreVoteReply, Relayed, Reply, ReportPage, ReportQuestion, Scrub,
     SnapshotStep, StreamMark, Stretch, TimeReply, TransferReason, WIRE_VERSION,
 };
+pub use keyspace::{Fence, Keyspace, best_tolerance};
 pub use marks::{Keeping, Mark};
 pub use record::{Facts, Judgement, LogRecord, Note, PeerRuns, PeerWatermark, Row};
 pub use request::{
