@@ -64,13 +64,7 @@ impl Archive {
     /// Adds encoded records to a shard, such as those that another machine recorded.
     pub fn append(&self, shard: usize, records: &[u8]) -> io::Result<()> {
         let path = self.files[shard].lock().expect("no holder panics");
-        let mut file = OpenOptions::new().append(true).open(&*path)?;
-        let from = file.metadata()?.len();
-        file.write_all(records)?;
-        if std::env::var("X_BURST").is_err() {
-            _ = rustix::fs::fadvise(&file, from, None, rustix::fs::Advice::DontNeed);
-        }
-        Ok(())
+        OpenOptions::new().append(true).open(&*path)?.write_all(records)
     }
 
     /// Checks some shards, on all cores, each of which holds one shard in memory.

@@ -34,4 +34,3 @@ pub use map::Host;
 pub use report::{Report, merge};
 pub use run::{RunOptions, run};
 pub use sdk_benchmark::{SdkBenchmark, benchmark_sdks};
-static ROWS: std::sync::LazyLock<std::sync::Mutex<Vec<[u32; 20]>>> = std::sync::LazyLock::new(|| Vec::with_capacity(4 << 20).into());
