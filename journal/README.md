@@ -97,6 +97,7 @@ Older entries use older words. [The usual names](usual-names.md) lists what each
 - [Background writes](background-writes.md): saving continuously and pacing the engine, so that the log's syncs do not wait.
 - [The order of the code](code-order.md): a plain build links its hot functions together, and a way to compare builds on a noisy host.
 - [The disk's slow spells](slow-spells.md): who writes in each second at peak, one pace for background writes, and a stock of blank segments that was dropped.
+- [What brings those on](distinct-blocks.md): a disk that takes 7 GB of distinct blocks, a shorter log that lost, and what the fixes after `bf22d2d2` cost.
 - [A slow disk is no queue](a-slow-disk-is-no-queue.md): how the window turned syncs of 60 ms into a tail of 400.
 - [Deltas, or a log of pages](deltas-or-a-page-log.md): two ways to save a small write to a cold leaf, and the patches that were built.
 

@@ -41,7 +41,7 @@ Old disks and their keepers, `vouch`, members that are being filled, the heirs o
 
 ## What the fixes may cost
 
-None of this has been timed.
+In `peak` [none of this shows](../distinct-blocks.md#the-problem). Timers, feeds and watches have not been timed.
 
 - Every write carries its author to the leader.
 - Timers, feeds and watchers that lag need a round with a quorum.
