@@ -101,6 +101,11 @@ fn a_crowd_waits_at_the_door_of_a_full_line_and_is_served_or_turned_away_in_time
 #[test]
 fn a_crowd_of_trades_that_meet_in_many_partitions_is_served_in_turn() -> Result<(), Violation> {
     let (mut market, buyers) = open_shop(0)?;
+    let writes = |market: &Market| {
+        let nodes = market.cluster.all().iter().filter_map(|it| market.cluster.node(it));
+        nodes.map(|it| it.status().totals.writes).sum::<u64>()
+    };
+    let before = writes(&market);
     let calls = Vec::from_iter((0..BUYERS).map(|first| {
         let parts =
             (0..12).map(|it| (&buyers[(first + it * (1 + first % 4)) % BUYERS], add("gold", 1)));
@@ -110,6 +115,9 @@ fn a_crowd_of_trades_that_meet_in_many_partitions_is_served_in_turn() -> Result<
     market.cluster.wait_until(|it| calls.iter().all(|call| it.answer_to(*call).is_some()))?;
     let served = calls.iter().filter(|it| matches!(market.cluster.answer_to(**it), Some(Ok(_))));
     assert_eq!(served.count(), BUYERS);
+    // A part prepares, commits, and has its record cleared. Attempts that are lost would triple that.
+    let (written, parts) = (writes(&market) - before, 12 * BUYERS as u64);
+    assert!(written <= 6 * parts, "{written} writes for {parts} parts");
     market.cluster.finish()
 }
 
