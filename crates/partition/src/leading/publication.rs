@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use edgeward_cluster::{Event, Instant, Rank, admits, ms, registrars};
 use edgeward_schema::creation::is_birth;
-use edgeward_schema::{Announcement, Descriptor, PeerMessage};
+use edgeward_schema::{Announcement, Descriptor, PeerMessage, SYSTEM_KEYSPACE};
 use edgeward_topology::NodeId;
 
 use crate::core::Core;
@@ -138,19 +138,28 @@ pub(crate) fn deregister(transferee: NodeId, core: &Core, env: &mut Env) {
 
 /// Tells a registrar in each zone nearby, so that players who turn up there need not wait for the
 /// directory. Moves inside a zone are not announced, because its nodes pass requests on.
+///
+/// A zone that would take over has both of its registrars told. The directory may then have no leader either.
 fn announce_to_other_zones(core: &Core, env: &mut Env) {
     let (view, topology) = (env.view(), env.view().topology());
     let is_large = view.settings().is_large(topology);
+    // No search for one of the system's partitions needs the directory at first.
+    let (members, is_listed) =
+        (core.leader().configuration(), core.descriptor().keyspace != SYSTEM_KEYSPACE);
     for zone in topology.zone(view.zone()).neighbours.iter().take(ANNOUNCED_ZONES) {
-        let [to, _] = registrars(topology, *zone, core.id());
-        match view.peers().is_node_up(to) {
-            true if is_large => {
-                let (partition, hint, ends_ms) = (core.id(), core.hint(view.me()), ends_ms(core));
-                let news = Announcement { to, hops_left: MOST_HOPS, partition, hint, ends_ms };
-                env.send(to, PeerMessage::Announce(Box::new(news)));
+        let holds_data = members.data_groups().any(|it| view.zone_of(it[0].node) == Some(*zone));
+        let both = registrars(topology, *zone, core.id());
+        for &to in &both[..if holds_data && is_listed { 2 } else { 1 }] {
+            match view.peers().is_node_up(to) {
+                true if is_large => {
+                    let (partition, hint, ends_ms) =
+                        (core.id(), core.hint(view.me()), ends_ms(core));
+                    let news = Announcement { to, hops_left: MOST_HOPS, partition, hint, ends_ms };
+                    env.send(to, PeerMessage::Announce(Box::new(news)));
+                }
+                true => send_hint(to, core, env),
+                false => {}
             }
-            true => send_hint(to, core, env),
-            false => {}
         }
     }
 }

@@ -436,6 +436,7 @@ fn a_fetch_is_not_passed_on_to_members_that_were_never_filled() -> Result<(), Vi
         cluster.settle()?;
         cluster.wait(8000)?;
         let leader = cluster.leader(0).expect("it has settled");
+        cluster.await_checkpoint(leader)?;
         let home = cluster.zone(cluster.zone_of(leader));
         let (second, empty) = (cluster.holders(0) - home, cluster.all() - cluster.holders(0));
         cluster.isolate(second);
