@@ -24,6 +24,10 @@ const LONGEST_FOR_DEFERRABLE: Duration = ms(2);
 /// has set off. A quantum of all that time would feed itself, and clients would wait for turns of 100 ms.
 const REFILL_DIVISOR: u32 = 8;
 const LEAST_FOR_REFILL: Duration = Duration::from_micros(250);
+/// The same holds for an outage's elections and refills, and a write in another zone waits for about eight turns.
+const OUTAGE_DIVISOR: u32 = 4;
+/// The backlog's share as an outage begins. Requests wait for nearly all that it then holds.
+const FOR_FAILOVERS: u32 = 150;
 /// The share of each class that every repair passes through, while those come first. A slow node's handoffs get it too.
 const FOR_REPAIRS: u32 = 100;
 
@@ -120,7 +124,7 @@ impl Allowance {
 
     /// Whether the elections of idle partitions begin one after another. A late node's are slow enough as it is.
     pub(crate) fn spreads_elections(&self) -> bool {
-        self.pressure.lateness.is_none() && !self.is_scarce()
+        self.is_on_time()
     }
 
     pub(crate) fn may_scrub(&self) -> bool {
@@ -173,19 +177,25 @@ impl Allowance {
         // The slowest of these sets the pace of repairs.
         let makes_repairs = matches!(class, Class::Backlog | Class::Placement | Class::Elections);
         let hands_off = self.is_slow && class == Class::Placement;
-        if makes_repairs && self.is_scarce() || hands_off { FOR_REPAIRS } else { usual }
+        match class {
+            _ if makes_repairs && self.is_scarce() || hands_off => FOR_REPAIRS,
+            Class::Backlog if self.is_failing_over() => FOR_FAILOVERS,
+            _ => usual,
+        }
     }
 
     /// The quantum for a class that has this `left` to do, after so long `elsewhere`. It is never zero.
     pub(super) fn quantum(&self, class: Class, left: Left, elsewhere: Duration) -> Duration {
-        let is_on_time = self.pressure.lateness.is_none() && !self.is_scarce();
         let frees_room = matches!(class, Class::Checkpoint | Class::Eviction);
-        match left {
-            Left::Work(Rank::Endangered) if is_on_time && !frees_room => {
-                (elsewhere / REFILL_DIVISOR).clamp(LEAST_FOR_REFILL, *QUANTUM.end())
+        let keeps_turns_short = self.is_on_time() && !frees_room;
+        let wanted = match left {
+            Left::Work(Rank::Endangered) if keeps_turns_short => {
+                return (elsewhere / REFILL_DIVISOR).clamp(LEAST_FOR_REFILL, *QUANTUM.end());
             }
-            _ => elsewhere.clamp(*QUANTUM.start(), self.longest_quantum(class, left)),
-        }
+            _ if keeps_turns_short && self.pressure.is_outage => elsewhere / OUTAGE_DIVISOR,
+            _ => elsewhere,
+        };
+        wanted.clamp(*QUANTUM.start(), self.longest_quantum(class, left))
     }
 
     fn longest_quantum(&self, class: Class, left: Left) -> Duration {
@@ -205,6 +215,14 @@ impl Allowance {
             (Class::Elections, Left::Due) if is_stormy || are_clients_held => LONGEST_FOR_UNAWAITED,
             _ => *QUANTUM.end(),
         }
+    }
+
+    fn is_failing_over(&self) -> bool {
+        self.pressure.is_outage_new && self.pressure.storm == Storm::Breaking && self.is_on_time()
+    }
+
+    fn is_on_time(&self) -> bool {
+        self.pressure.lateness.is_none() && !self.is_scarce()
     }
 
     fn is_scarce(&self) -> bool {
@@ -228,6 +246,23 @@ mod tests {
         };
         assert!(!may_refill(Storm::Breaking, true));
         assert!(may_refill(Storm::Fading, true) && may_refill(Storm::Breaking, false));
+    }
+
+    #[test]
+    fn an_outages_work_does_not_lengthen_its_own_turns_and_yet_keeps_up_with_a_heavy_load() {
+        let (storm, left) = (Storm::Breaking, Left::Work(Rank::Awaited));
+        let pressure = Pressure { storm, is_outage: true, is_outage_new: true, ..<_>::default() };
+        let allowance = Allowance { pressure, ..<_>::default() };
+        let time = |class, elsewhere| {
+            allowance.quantum(class, left, elsewhere) * allowance.share(class, 50) / 100
+        };
+        // Each step sets off half as much again, in sockets and syncs.
+        let next = |last: Duration| {
+            [Class::Backlog, Class::Elections].map(|it| time(it, last * 3 / 2)).iter().sum()
+        };
+        let settled: Duration = (0..100).fold(ms(30), |last, _| next(last));
+        assert_eq!(settled, ms(2));
+        assert!(time(Class::Backlog, ms(30)) > ms(10));
     }
 
     #[test]
