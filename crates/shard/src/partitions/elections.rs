@@ -16,6 +16,18 @@ use crate::traffic::Traffic;
 /// A partition, and the configuration to campaign with if its cohort has won.
 type Turn = (Index, Option<Configuration>);
 
+/// Who waits for an election. A later line is served first.
+#[derive(Clone, Copy)]
+pub(super) enum Line {
+    Idle,
+    /// A request for the partition does.
+    Awaited,
+    /// The partition lists others, whose requests cannot be routed without it.
+    Lists,
+}
+
+type Lines = [VecDeque<Turn>; 3];
+
 /// The last pre-vote that each partition has abstained from, and who asked. Granting them all would set off a duel.
 pub(crate) type HeldQuestions = BTreeMap<PartitionId, (Member, Box<edgeward_schema::PreVote>)>;
 
@@ -23,8 +35,7 @@ pub(crate) type HeldQuestions = BTreeMap<PartitionId, (Member, Box<edgeward_sche
 #[derive(Default)]
 pub(crate) struct Elections {
     pre_votes: Vec<PreVote>,
-    /// The turns that no request waits for, and then those that one does.
-    turns: [VecDeque<Turn>; 2],
+    turns: Lines,
     /// The last tick at which no partition waited for its turn.
     caught_up_at: Instant,
     held: HeldQuestions,
@@ -37,8 +48,8 @@ struct PreVote {
     until: Instant,
     /// The configuration to campaign with, once it is won.
     won: Option<Configuration>,
-    /// The partitions that wait for that, each with whether a request waits for it.
-    partitions: Vec<(Index, bool)>,
+    /// The partitions that wait for that.
+    partitions: Vec<(Index, Line)>,
 }
 
 impl Elections {
@@ -49,26 +60,29 @@ impl Elections {
 
     /// Since when there have always been such partitions, unless a request waits for one of them.
     pub(crate) fn unawaited_since(&self) -> Option<Instant> {
-        self.turns[1].is_empty().then_some(self.caught_up_at)
+        self.turns[Line::Awaited as usize..]
+            .iter()
+            .all(VecDeque::is_empty)
+            .then_some(self.caught_up_at)
     }
 
     /// Queues a partition, behind its cohort's pre-vote if it has a cohort.
     pub(super) fn join(
         &mut self,
-        (index, is_awaited): (Index, bool),
+        (index, line): (Index, Line),
         cohort: Option<Cohort>,
         traffic: &mut Traffic,
         view: View,
     ) {
         let Some(cohort) = cohort else {
-            return self.turns[usize::from(is_awaited)].push_back((index, None));
+            return self.turns[line as usize].push_back((index, None));
         };
         let at = self.pre_votes.iter().position(|it| it.cohort == cohort).unwrap_or_else(|| {
             self.pre_votes.push(PreVote::start(cohort, traffic, view));
             self.pre_votes.len() - 1
         });
         let pre_vote = &mut self.pre_votes[at];
-        pre_vote.partitions.push((index, is_awaited));
+        pre_vote.partitions.push((index, line));
         if pre_vote.won.is_some() {
             pre_vote.release(&mut self.turns);
         }
@@ -143,9 +157,9 @@ impl PreVote {
         self.won.is_some()
     }
 
-    fn release(&mut self, turns: &mut [VecDeque<Turn>; 2]) {
-        for (index, is_awaited) in self.partitions.drain(..) {
-            turns[usize::from(is_awaited)].push_back((index, self.won.clone()));
+    fn release(&mut self, turns: &mut Lines) {
+        for (index, line) in self.partitions.drain(..) {
+            turns[line as usize].push_back((index, self.won.clone()));
         }
     }
 }

@@ -10,11 +10,11 @@ use edgeward_partition::{Likeness, Partition};
 use edgeward_paxos::{Floor, Member, Neighbours, PartitionId, Report};
 use edgeward_prefetch::{self as prefetch, Step};
 use edgeward_schema::creation::{is_birth, is_issued_generation};
-use edgeward_schema::issued::Forgotten;
-use edgeward_schema::{Address, Descriptor, Fence, is_directory_tombstone};
+use edgeward_schema::issued::{Forgotten, is_registry};
+use edgeward_schema::{Address, Descriptor, Fence, SYSTEM_KEYSPACE, is_directory_tombstone};
 use edgeward_topology::NodeId;
 use hashbrown::HashTable;
-use rustc_hash::FxBuildHasher;
+use rustc_hash::{FxBuildHasher, FxHashSet};
 
 use super::cohorts::Cohorts;
 use super::index::Index;
@@ -47,6 +47,8 @@ pub(crate) struct Table {
     endings: BinaryHeap<Reverse<(u64, Index)>>,
     /// How many of the partitions have issued names.
     issued: usize,
+    /// Those that [list others](lists_others). None of them is ever forgotten.
+    lists: FxHashSet<PartitionId>,
     forgotten: Forgotten,
     /// What each neighbour had forgotten when it reported. An old disk may have lost those records too.
     forgotten_by: BTreeMap<NodeId, Forgotten>,
@@ -138,6 +140,12 @@ impl Table {
         let floor = || self[index].replica().acceptor().intents().floor();
         (!self.is_vacant(index) && self[index].is_leading())
             .then(|| Descriptor::of(floor()).address())
+    }
+
+    /// Whether it has a record of this partition, and that [lists others](lists_others).
+    #[inline]
+    pub(crate) fn is_list(&self, id: PartitionId) -> bool {
+        self.lists.contains(&id)
     }
 
     pub(crate) fn has_issued_names(&self) -> bool {
@@ -263,6 +271,8 @@ impl Table {
         let (id, end) = (partition.replica().id(), self.len());
         assert!(self.find(id).is_none(), "{id} was added twice");
         self.issued += usize::from(partition.issued_name().is_some());
+        let descriptor = Descriptor::of(partition.replica().acceptor().intents().floor());
+        self.lists.extend(lists_others(descriptor.keyspace, descriptor.name).then_some(id));
         let index = self.vacant.pop().unwrap_or(Index(end as u32));
         self.endings.extend(partition.issued_name().map(|it| Reverse((it.ends_ms(), index))));
         self.cohorts.file(index, None);
@@ -331,6 +341,12 @@ impl std::ops::Index<Index> for Table {
     fn index(&self, index: Index) -> &Partition {
         &self.entry(index).0
     }
+}
+
+/// Whether it is the root, a part of the directory or a registry. Repairs and other partitions' requests wait for those.
+#[inline]
+pub(crate) fn lists_others(keyspace: &str, name: &[u8]) -> bool {
+    keyspace == SYSTEM_KEYSPACE || is_registry(name)
 }
 
 /// When the results of an issued name expire, at the latest.

@@ -29,7 +29,7 @@ use edgeward_cluster::{
 };
 use edgeward_partition::{DirectoryTask, Input, Partition, RequestKey};
 use edgeward_paxos::PartitionId;
-use edgeward_schema::issued::{IssuedName, is_registry};
+use edgeward_schema::issued::IssuedName;
 use edgeward_schema::{
     Address, Answer, Descriptor, Failure, Fate, Hint, Level, Operation, Outcome, Reply, Request,
     Response, SYSTEM_KEYSPACE, Stage,
@@ -48,7 +48,7 @@ use recheck::Recheck;
 use sweeps::Sweeps;
 
 use crate::feeds::Feeds;
-use crate::partitions::{Index, Partitions};
+use crate::partitions::{Index, Partitions, lists_others};
 use crate::requests::{DirectoryRequest, PendingRequest, Place, Requests};
 use crate::trades::{Trades, distort};
 use crate::traffic::{ForRouter, Traffic};
@@ -547,12 +547,10 @@ impl Router {
     }
 }
 
-/// Repairs and other requests wait for the directory and the registries.
 #[inline]
 pub(crate) fn rank_of(request: &Request) -> Rank {
     let address = &request.address;
-    let is_awaited = **address.keyspace() == *SYSTEM_KEYSPACE || is_registry(address.name());
-    if is_awaited { Rank::Awaited } else { Rank::Clients }
+    if lists_others(address.keyspace(), address.name()) { Rank::Awaited } else { Rank::Clients }
 }
 
 /// Does the router's part for a request that needs nothing more of it if this node leads its partition, and
@@ -561,8 +559,7 @@ pub(crate) fn rank_of(request: &Request) -> Rank {
 pub(crate) fn clear_for_leader(pending: &mut PendingRequest, view: View) -> bool {
     let (request, operation) = (pending.request(), pending.operation());
     let is_plain = matches!(operation, Operation::Read(_) | Operation::Write { .. })
-        && (**request.address.keyspace() != *SYSTEM_KEYSPACE
-            && !is_registry(request.address.name()))
+        && !lists_others(request.address.keyspace(), request.address.name())
         && !(drops::is_step(request) || recheck::lacks_level(operation, view.catalog()));
     if is_plain {
         pending.set_place(Place::Held);
