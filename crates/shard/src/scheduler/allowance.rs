@@ -192,7 +192,7 @@ impl Allowance {
             Left::Work(Rank::Endangered) if keeps_turns_short => {
                 return (elsewhere / REFILL_DIVISOR).clamp(LEAST_FOR_REFILL, *QUANTUM.end());
             }
-            _ if keeps_turns_short && self.pressure.is_outage => elsewhere / OUTAGE_DIVISOR,
+            _ if keeps_turns_short && self.spares_bystanders() => elsewhere / OUTAGE_DIVISOR,
             _ => elsewhere,
         };
         wanted.clamp(*QUANTUM.start(), self.longest_quantum(class, left))
@@ -215,6 +215,12 @@ impl Allowance {
             (Class::Elections, Left::Due) if is_stormy || are_clients_held => LONGEST_FOR_UNAWAITED,
             _ => *QUANTUM.end(),
         }
+    }
+
+    /// A node that its clients fill has long turns anyway, and its idle partitions must still elect in time.
+    fn spares_bystanders(&self) -> bool {
+        let Pressure { is_outage, is_outage_new, routine_limit, .. } = self.pressure;
+        is_outage_new || is_outage && !routine_limit.is_low()
     }
 
     fn is_failing_over(&self) -> bool {
