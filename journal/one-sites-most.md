@@ -24,7 +24,9 @@ Plain release builds on a quiet machine of AMD EPYC virtual cores, with one lab 
 and the zone served 96 to 99% of what it had, since the other sites' clients took the room. A call that the SDK sheds costs its client about as much as one that is served. In a profile of that, 54% is the SDK and the rest the lab.
 Where the clients had time, three nodes of one core served 59,000 when offered 65,000, and 65,000 when offered 120,000. That is one run each, with no node judged slow.
 
-A second cause lies in who counts as slow. In four of seven overloaded runs, a node that was only full was found slow, and gave all its leaders to fuller ones. That cost a third of the zone's rate.
+A second cause lay in who counts as slow. In four of seven overloaded runs, a node that was only full was found slow, and gave all its leaders to fuller ones. That cost a third of the zone's rate.
+Since `b310966c` such a node is never slow. On three nodes of one core, the busiest then kept its leaders in five runs of five, where it had lost them in four of six.
+The zone served 57,000 and 55,000 when offered 65,000, and 57,000, 57,000 and 72,000 when offered twice that. Before, it served 61,000, 54,000 and 47,000, and then 45,000, 54,000 and 64,000. Other work took up to a fifth of those cores.
 
 ## The limit
 
