@@ -9,6 +9,8 @@
 **Fix.** Every backup has the catalog keep changes for it, and that entry stays until the edition is dropped. So the cluster knows which keyspaces have had one, also from before this release.
 The command refuses without theirs, unless it is given `--accept-loss`. To refuse for every keyspace would have stopped the recovery for those that are empty, or are never backed up.
 
-**Test.** `lost_directory::no_directory_is_rebuilt_without_a_backup_that_is_in_another_location`.
+A tester then found that an edition which a whole restore had filled passed for one with no backup, and lost 13 names of 16. Such an edition now counts as backed up.
+
+**Tests.** `lost_directory::no_directory_is_rebuilt_without_a_backup_that_is_in_another_location`, and the one after it.
 
 **Cost.** An operator whose backup is gone needs one more flag.

@@ -116,6 +116,15 @@ async fn one_of_two_zones_is_given_up_with_half_of_the_directory() {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn no_directory_is_rebuilt_without_a_backup_that_is_in_another_location() {
+    lose_a_zone_with_a_backup_elsewhere(false).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn nor_without_the_backup_that_a_keyspace_was_restored_from() {
+    lose_a_zone_with_a_backup_elsewhere(true).await;
+}
+
+async fn lose_a_zone_with_a_backup_elsewhere(is_restored: bool) {
     let cluster = TestCluster::running(2, &[]);
     cluster.run("keyspace create game");
     cluster.run("keyspace create scratch");
@@ -124,6 +133,9 @@ async fn no_directory_is_rebuilt_without_a_backup_that_is_in_another_location() 
     try_join_all(all.iter().map(|it| it.put("gold", "1").into_future())).await.unwrap();
     let local = cluster.back_up("local", "");
     let game = cluster.run("backup create game --to elsewhere")["backup"].clone();
+    if is_restored {
+        cluster.run(&format!("restore {} --overwrite --delete-others", game.as_str().unwrap()));
+    }
     cluster.zone("z1").into_iter().for_each(|node| cluster.kill(node).unwrap());
 
     let restore = format!("lost restore z1 --confirm z1 --from {local} --empty-if-missing");

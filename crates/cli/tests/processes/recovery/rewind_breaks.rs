@@ -152,8 +152,9 @@ async fn a_recorder_is_not_past_what_went_unrecorded_with_all_its_disks() {
         assert!(Instant::now() < deadline, "the new disks never vouch for a lag");
         tokio::time::sleep(Duration::from_millis(100)).await;
     }
-    // The recorder asks twice for each of these.
-    (0..3).for_each(|_| cluster.until_reported_afresh(&zone));
+    // Nothing shows that a recorder has declined to note this. It would have done so within 10 s.
+    let due_ms = unix_ms() + 15_000;
+    until("its note is overdue", || unix_ms() > due_ms);
     cluster.run(&format!("lost restore z2 --from {backup} --confirm z2"));
 
     let risks = cluster.risks(&rewind(&unsaved));

@@ -173,7 +173,8 @@ impl Recovery {
             open_fences: self.fences(keyspace, false),
             fenced_zones: self.catalog.given_up().map(str::to_owned).collect(),
             settled_fences: self.fences(keyspace, true),
-            backed_up: self.catalog.was_backed_up(keyspace),
+            backed_up: self.catalog.was_backed_up(keyspace)
+                || !self.catalog.source(keyspace).is_empty(),
             refounded_ms: super::refounding::times_ms(&self.catalog).collect(),
             ..Default::default()
         }
