@@ -1,10 +1,18 @@
-# A new group waited for partitions and nodes that could not matter
+# A new group waited for partitions that could not matter
 
-**Who found it.** A tester of [an earlier fix](a-feed-that-a-thawed-leader-missed.md), which caused the first form.
+**Who found it.** A tester of [an earlier fix](a-feed-that-a-thawed-leader-missed.md), which caused it.
 
 | how `keyspace alter --feed` and `backup follow` stalled | cause | fix | test, in `recovery::feeds` |
 |---|---|---|---|
 | For a keyspace with f_d = 2, beside two dead nodes and a leaderless `local` partition | A node had one count of leaderless replicas, for all keyspaces | Its status also has the count of each, and those of other keyspaces are taken off | `a_leaderless_partition_of_another_keyspace…` |
-| Beside a node that answers clients and hears no peer | Every node that answered had to have the change | Only those that the change can reach, peer by peer. The others count as silent, so they must lead nothing | `a_node_that_hears_no_peer…` |
 
 **Cost.** A status is longer by the names of the keyspaces that have leaderless replicas. A node of `bf22d2d2` names none, so all of its count still holds the command up.
+
+## A fix that was undone
+
+The command also waits for a node that answers clients and hears no peer, as `bf22d2d2` does. That is open: `open_bug_a_node_that_hears_no_peer_holds_up_no_group`.
+
+We counted such a node as silent, if the change could not reach it from peer to peer. The command then ended 0.4 s after the cut, where a frozen node's status holds it up for 2 s.
+In one run of 13 the links were mended at once, a write to a new partition that the node had led was confirmed, and the group got nothing for 90 s. A loss is worse than the wait, so the fix is out.
+
+That is not traced. A guess: the count of leaderless replicas leaves out those that are between leaders, for five seconds after a creation or a move. If so, a frozen node can do the same in a shorter window.

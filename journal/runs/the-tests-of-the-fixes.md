@@ -14,7 +14,7 @@ Each of the 132 scripts that show a bug of `bf22d2d2` ran once, on a release bui
 
 ## Open
 
-These four have been mended since: [the erasure](../bugs/an-erasure-beside-a-returning-zone.md), [both waits](../bugs/a-group-that-waited-for-strangers.md) and [the charge](../bugs/a-transaction-that-read-for-free.md).
+All but the third have been mended since: [the erasure](../bugs/an-erasure-beside-a-returning-zone.md), [the wait](../bugs/a-group-that-waited-for-strangers.md) and [the charge](../bugs/a-transaction-that-read-for-free.md).
 
 | what happens | runs | cause | likely fix |
 |---|---|---|---|
