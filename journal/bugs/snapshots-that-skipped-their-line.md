@@ -22,6 +22,10 @@ with a jittery disk would take 16 moves a second from a sender. Nor did we let p
 | 25 moves a second, 20 to 30 s after three cuts of 0.1 s | 560 to 700 MB for 50, and a move takes 2 to 3 s | 50 MB, and 24 ms |
 | 1,200 partitions go to a node that has restarted | about 190 stay short for minutes | all whole within 5 s |
 
+**Cost.** 200 moves in a row of 30 KB each, which is twice the express allowance, took 13.3 to 15.6 ms at the median in six runs, against 11.1 to 13.9 in five of `09236fb0`.
+A lost disk's 3,000 partitions were then whole after 2.5 to 3.3 s, against 2.0 to 2.9, with the same bytes sent. The runs took turns on a machine with a load of over 100,
+and only the old build had link-time optimisation. So neither difference is known to be the change's. Moves beyond the allowance do wait for a later turn.
+
 **What is left.** Slots that are sent again take from no allowance: each partition sends up to 1 MiB at each loss, until its next save leaves the hole to a snapshot.
 We tried to make a flood of that, with a member cut off for 2 to 3 s behind links of 800 Mbit/s. It was sent 132 MB for the 100 that it lacked in 500 partitions, and 228 for 180 in 200 large ones,
 within 2 s and with no election. So we left it.
