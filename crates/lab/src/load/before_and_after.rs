@@ -27,7 +27,7 @@ const FEW_SITES: usize = 24;
 const MORE_IN_A_TURN: usize = 4;
 const FILLS_AT_ONCE_PER_PARTITION: usize = 4;
 const SET_UP_PATIENCE: Duration = Duration::from_secs(90);
-/// A site that has taken no leader for this long is slow, and the run begins without the rest of them.
+/// Among several machines, a site that has taken no leader for this long is slow, and the run begins without the rest of them.
 const HOMING_PATIENCE: Duration = Duration::from_secs(20);
 const PAGE_KEYS: u32 = 1000;
 
@@ -39,8 +39,9 @@ pub(crate) fn turns(plan: &Plan, machines: usize, cores: usize) -> Option<Arc<Se
 }
 
 /// Creates the partitions whose players begin at this site, fills them, and brings back any whose
-/// leader has left meanwhile, so that every run begins alike. Those that a slow site does not take back are counted.
-pub(crate) async fn set_up(generator: Rc<Generator>) -> Result<()> {
+/// leader has left meanwhile, so that every run begins alike. One that does not come back ends the run,
+/// unless the machine is `among_others`: some of many are always starved, so there it is counted.
+pub(crate) async fn set_up(generator: Rc<Generator>, among_others: bool) -> Result<()> {
     let generator = &*generator;
     for_each_partition(generator, 0, SMALL_AT_ONCE, |number| {
         let (keyspace, partition) = wire::address(&generator.plan, number);
@@ -54,7 +55,8 @@ pub(crate) async fn set_up(generator: Rc<Generator>) -> Result<()> {
     if generator.plan.has_only_a_slow_disk(generator.site) {
         return Ok(());
     }
-    let refusing_since = &Cell::new(None);
+    let refusing_since = Cell::new(None);
+    let refusing_since = among_others.then_some(&refusing_since);
     for_each_partition(generator, 0, SMALL_AT_ONCE, |number| {
         bring_home(generator, number, refusing_since)
     })
@@ -64,12 +66,15 @@ pub(crate) async fn set_up(generator: Rc<Generator>) -> Result<()> {
 async fn bring_home(
     generator: &Generator,
     number: u32,
-    refusing_since: &Cell<Option<Instant>>,
+    refusing_since: Option<&Cell<Option<Instant>>>,
 ) -> Result<()> {
     let location = generator.locate(number, generator.deadline()).await;
     if location.is_some_and(|location| location.site == generator.site_name()) {
         return Ok(());
     }
+    let Some(refusing_since) = refusing_since else {
+        return place(generator, number, generator.move_here(number)).await;
+    };
     while refusing_since.get().is_none_or(|since| since.elapsed() < HOMING_PATIENCE) {
         match generator.place(number, generator.move_here(number), generator.deadline()).await {
             Ok(_) => {

@@ -95,6 +95,11 @@ fn render(summary: &Summary, out: &Path) -> Result<Report> {
     details.extend(unanswered.map(|request| format!("UNANSWERED {request}")));
     details.extend(targets.iter().map(ToString::to_string));
     details.extend(summary.violations().map(|violation| format!("VIOLATION {violation}")));
+    if let Some(count) = figures.get("partitions_begun_away").filter(|it| *it > 0.0) {
+        details.push(format!(
+            "AWAY    {count} partitions began away from their players, whose sites took no leaders"
+        ));
+    }
     if let count @ 1.. = summary.tally.unavailable_after_heal {
         details.push(format!("UNAVAILABLE {count} partitions still refused after the faults"));
     }
