@@ -215,6 +215,7 @@ Older entries use older words. [The usual names](usual-names.md) lists what each
 - [One core, with matches](one-core-with-matches.md): a move went ahead of a disk in doubt, and more pre-votes made things worse.
 - [Starved nodes](starved-nodes.md): timeouts that follow delays, a replay that outlasted a life, and a folder that waited for ever.
 - [Leaders follow health](leaders-follow-health.md): leaders leave a slow node and come back gradually, and the ways in which we first got that wrong.
+- [One rule for who is slow](one-rule-for-slowness.md): steal is late wake-ups, and a node tells those from its own work. It replaces the exceptions for storms.
 - [Hearsay about a leader that had finished](stale-hearsay.md): a partition with a quorum and no leader.
 - [The history checker](history-checker.md): judging every operation of a run, not a sample.
 - [An audit from the outside](independent-audit.md): a client and checker that share no code with the rest.

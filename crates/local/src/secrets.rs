@@ -37,3 +37,20 @@ pub(crate) fn run(binary: &Path, arguments: &[&OsStr], folder: &Path) -> Result<
     ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
     Ok(String::from_utf8(output.stdout)?.trim().to_owned())
 }
+
+#[cfg(test)]
+mod tests {
+    use edgeward_topology::TopologyFile;
+
+    use super::*;
+
+    #[test]
+    fn the_secrets_of_several_machines_name_a_founding() -> Result<()> {
+        let file = TopologyFile::grid([1, 3, 1], |_, _| 2, crate::loopback_addresses());
+        let folder = tempfile::tempdir()?;
+        let secrets = folder.path().join("secrets");
+        make_secrets(&Topology::new(file)?, &secrets)?;
+        assert!(Secrets::new(&secrets).tie()?.founding.is_some());
+        Ok(())
+    }
+}

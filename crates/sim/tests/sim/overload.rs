@@ -123,14 +123,6 @@ fn a_site_that_is_starved_harder_fails_no_request_either() {
     }
 }
 
-/// Its site's leaders leave it, but it stays a follower of all the others'.
-#[test]
-fn a_starved_follower_holds_back_no_client_of_a_sound_leader() {
-    let story = Overload::new(Trouble::Starved(first(1), 22), 10_000);
-    let outcome = Story(Overload { shape: [3, 1], after_ms: 0, ..story }, USUAL).run();
-    assert!(outcome.late_share_from(5) < 0.001, "{outcome}");
-}
-
 /// A node that still serves over half of its load was once taken for one that is offered too much.
 #[test]
 fn a_slight_slowdown_of_all_nodes_fails_no_request() {

@@ -105,6 +105,16 @@ fn nothing_moves_if_all_the_nodes_that_have_work_are_starved() -> Result<(), Vio
 }
 
 #[test]
+fn a_slow_follower_does_not_shut_its_leaders_window() -> Result<(), Violation> {
+    let mut cluster = zone(3, 1)?;
+    cluster.inflict(Harm::Lag(40).on(NodeId(2)));
+    play(&mut cluster, COUNT, 5000)?;
+    let (window, _) = cluster.node(FIRST).expect("it runs").window();
+    assert!(window > 2000, "{window}");
+    Ok(())
+}
+
+#[test]
 fn a_short_pause_moves_only_partitions_in_use_and_those_at_most_twice() -> Result<(), Violation> {
     let mut cluster = zone(3, 3)?;
     cluster.inflict_for(Harm::Pause.on(FIRST), 300);
