@@ -5,7 +5,7 @@ This explains [the slow spells](slow-spells.md), and changes nothing: **`peak` s
 ## The problem
 
 `peak`'s write p99 was 15 to 20 ms with no stolen time. All runs here are plain builds of `09236fb0`, on virtual machines of 32 AMD EPYC cores that ran nothing else.
-Their one virtio disk has ext4 with no journal. The switches and scripts are in the commit "Try bounds on the log's writes".
+Their one virtio disk has ext4 with no journal. The switches and scripts are in `94ec0e9a`, and `fb5a6d55` removes them.
 
 | 30 s, in turn | write p50 / p99, ms | the p99's `sync` stage | CPU for a write, µs |
 |---|---|---|---|
@@ -14,7 +14,7 @@ Their one virtio disk has ext4 with no journal. The switches and scripts are in 
 | that, with its disks in memory, for 20 s | 8.0 / 11.9 | 0.9 | 323 |
 
 **The fixes since `bf22d2d2` cost nothing that shows.** The rows differ by the disk's spells, so they are no gain either. In the first run the disk stood still for 1.3 s, and there were 539 elections.
-Outside a spell a second's p99 is 11 to 13 ms. In the runs that miss 15, 62 to 96% of the slowest hundredth waited for a sync, in four or more zones at once.
+Outside a spell a second's p99 is 11 to 13 ms. In the runs that miss 15, 53 to 96% of the slowest hundredth waited for a sync, in four or more zones at once.
 
 ## The cause
 
@@ -31,7 +31,7 @@ One writer then went round files of several sizes, alone, with direct synced wri
 | endless, likewise | 400, but 275 for 8 s after 8 GB | 58% in those |
 
 **So the disk takes about 7 GB of distinct blocks at any rate, and then holds its writer back.** That is how a host's cache behaves at its limit of dirty pages, though we cannot see the host.
-The city holds 6.7 to 7.5 GB when its warm-up ends, and 17 a minute later. Its first spell mostly comes 5 to 10 s into the measured time. So the spells are our own doing, and no other tenant's.
+The city holds 6.7 to 7.5 GB when its warm-up ends, and 17 a minute later. Its first spell mostly comes 5 to 10 s into the measured time. So the city's own writes are enough to bring the spells on.
 
 A second has 190 MB of log, in two copies, 140 of blanks for the growing log, and 20 of saves. The log grows for minutes, since `ce613fef` let it reach eight times what is saved, where it was four.
 By reading, that is also why `bf22d2d2` takes more room than `871cc16f`.
@@ -54,11 +54,11 @@ The second row also had two slots of 21 and 22 in the first run. Giving up a cop
 
 ## A shorter log, which lost
 
-In the commit before that one, a window outgrows both its usual size and its saves only to last 20 s. These are runs of 60 s, in turn, on three seeds.
+In `83db5208` a window outgrows both its usual size and its saves only to last 20 s. These are runs of 60 s, in turn, on three seeds.
 
 | | write p99, ms | CPU, µs | GB at the end | MB/s: blanks, saves, compactions, discards |
 |---|---|---|---|---|
-| as it is | 16.5, 13.6, 16.6 | 300, 306, 311 | 16.7, 16.5, 17.8 | 143, 19, 0, 2 |
+| as it is | 16.5, 13.6, 16.6 | 300, 306, 311 | 16.7, 16.5, 17.8 | 143, 19, under 5, 2 |
 | that rule, which gives about 128 MiB | 101, 13.4, 17.9 | 326, 308, 345 | 10.4, 9.5, 10.8 | 18, 61, 25, 59 |
 | a window of 64 MiB | 16.6, 17.7, 16.9 | 337, 335, 333 | 7.4, 7.1, 7.8 | 7, 100, 59, 127 |
 
