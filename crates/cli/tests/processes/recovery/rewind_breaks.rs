@@ -144,7 +144,7 @@ async fn a_recorder_is_not_past_what_went_unrecorded_with_all_its_disks() {
     zone.iter().for_each(|node| cluster.kill(*node).unwrap());
     zone.iter().for_each(|node| fs::remove_dir_all(cluster.data_folder(*node)).unwrap());
     cluster.start_and_wait();
-    let (_recorder, _) = cluster.follow_all(&["local"]);
+    let (recorder, _) = cluster.follow_all(&["local"]);
     let group = cluster.run("keyspace list")["keyspaces"][0]["feed"]["groups"][0].clone();
     let feed = cluster.client().await.feed("local", group.as_str().unwrap());
     let deadline = Instant::now() + PATIENCE;
@@ -155,7 +155,10 @@ async fn a_recorder_is_not_past_what_went_unrecorded_with_all_its_disks() {
     // Nothing shows that a recorder has declined to note this. It would have done so within 10 s.
     let due_ms = unix_ms() + 15_000;
     until("its note is overdue", || unix_ms() > due_ms);
+    // Or a later note would take its place.
+    drop(recorder);
     cluster.run(&format!("lost restore z2 --from {backup} --confirm z2"));
+    let (_recorder, _) = cluster.follow_all(&["local"]);
 
     let risks = cluster.risks(&rewind(&unsaved));
     assert!(risks.iter().any(|it| it.contains("local/ada") && it.contains("lost")), "{risks:?}");
