@@ -35,6 +35,11 @@ impl Replaced {
         self.strict.insert(ticket, if is_old { Version(u64::MAX) } else { first });
     }
 
+    /// Where the partition began again, if this attempt began at a node that did not know.
+    pub(crate) fn unknown_to(&self, ticket: Ticket, partition: usize) -> Option<Version> {
+        self.versions.get(&partition).copied().filter(|_| !self.strict.contains_key(&ticket))
+    }
+
     pub(crate) fn answered(&mut self, ticket: Ticket, answer: &Answer) -> Result<(), Violation> {
         let version = match answer {
             Answer::Written(written) => written.version,

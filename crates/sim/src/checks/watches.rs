@@ -10,7 +10,6 @@ use crate::Violation;
 use crate::agenda::{MS, Micros};
 
 /// No run makes so many changes. A restore skips more versions, since it takes its first from the time.
-/// Either side may be the newer: a zone that is cut off answers from a generation that has been replaced.
 const SKIPPED_BY_A_RESTORE: u64 = 100_000;
 
 #[derive(Default)]
@@ -30,9 +29,11 @@ impl Watches {
         }
     }
 
+    /// `replaced_at` is where the partition began again, if the node that was asked had yet to hear of that.
     pub(crate) fn ended(
         &mut self,
         (partition, operation): (usize, &Operation),
+        replaced_at: Option<Version>,
         span: std::ops::Range<Micros>,
         result: &Result<Answer, Failure>,
     ) -> Result<(), Violation> {
@@ -43,7 +44,8 @@ impl Watches {
             }
             Err(Failure::Rejected(Rejection::ChangesGone { oldest }))
                 if !self.erased.contains(&partition)
-                    && oldest.0.abs_diff(after.0) < SKIPPED_BY_A_RESTORE
+                    && oldest.0 < after.0.saturating_add(SKIPPED_BY_A_RESTORE)
+                    && !replaced_at.is_some_and(|first| *oldest < first && first <= *after)
                     && let Some(marked) = self.marks.get(&(partition, *after))
                     && span.end - marked < MAX_HISTORY_AGE_MS * MS =>
             {

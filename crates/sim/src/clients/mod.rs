@@ -258,7 +258,8 @@ impl Cluster {
         };
         if let Some(it) = call.partition {
             self.checks.editions.ended((&self.addresses[it], operation), span.start, seen)?;
-            self.checks.watches.ended((it, operation), span.clone(), seen)?;
+            let replaced_at = self.checks.replaced.unknown_to(ticket, it);
+            self.checks.watches.ended((it, operation), replaced_at, span.clone(), seen)?;
         }
         match call.partition {
             _ if let (Operation::Trade(trade), true) = (operation, self.plan.has_trades) => {
