@@ -40,6 +40,7 @@ Older entries use older words. [The usual names](usual-names.md) lists what each
 - [Failing over by cohort](cohorts.md): one pre-vote and one Prepare for thousands, and no election for a partition that nobody is using. It replaces most of the entry above.
 - [More survivors](more-survivors.md): spreading the second zone's copies doubled the p99 of `peak`, and lost.
 - [One promise for a cohort](one-promise.md): it lost. Where a failover's time goes, and what shorter turns would gain.
+- [Where a lost zone's first second goes](a-lost-zones-first-second.md): a quantum that fed itself, and what still keeps recovery at 800 ms.
 - [The slow moves](slow-moves.md): a fresh hint that was taken for a stale one, and two needless syncs.
 - [Routing](routing.md): the node that was asked stays in charge of a request.
 - [Keepers that are gone](gone-keepers.md): a host that was dead before a power cut stopped nodes in every other zone. The relief was taken out again.
