@@ -14,3 +14,8 @@
 
 **Cost.** A thread for each printed batch, and one more poll of each node at the end.
 The poll goes the way of the others. A status would need a connection to each node, which a consumer behind a balancer lacks.
+
+## What is left
+
+A tester found that two silent hosts fail the command even if they were drained, or have long been replaced. The client cannot tell what they hold.
+A poll's `covers` is no answer, by reading: it is only for feeds, and a leader that has lost its quorum still gives it. A node would have to say that every group of its own has a quorum.

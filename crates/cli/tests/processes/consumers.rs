@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use edgeward_topology::{NodeId, TopologyFile};
 use tokio::time::timeout;
 
 use crate::clients::{check, run};
@@ -95,6 +96,17 @@ fn with_no_zone_named_a_dead_one_counts_only_if_something_may_wait_there() {
     end("regional", 0);
     cluster.run("lost restore z2 --keyspace local --empty-if-missing --confirm z2");
     end("local", 0);
+}
+
+#[test]
+#[should_panic(expected = "or too few do")]
+fn open_bug_a_worker_ends_as_idle_beside_drained_nodes_that_have_stopped() {
+    let file = TopologyFile::grid([1, 5, 1], |_, _| 0, edgeward_local::loopback_addresses());
+    let cluster = TestCluster::create(TopologyFile { directory_partitions: 1, ..file }, &[]);
+    cluster.start_and_wait();
+    run(&cluster, 0, "edgeward cluster drain n3 n4");
+    [3, 4].into_iter().for_each(|node| cluster.kill(NodeId(node)).unwrap());
+    run(&cluster, 0, "edgeward timers local jobs --until-idle 1s");
 }
 
 #[test]
