@@ -170,7 +170,7 @@ Each figure is from one run, of earlier code.
 960 nodes of `31d240cc` ran on 240 virtual machines with 8 AMD EPYC cores, a site and its load on each. The machines were 2 ms apart, and joined by tunnels that took over a core of each.
 Delays between zones were injected. Each column is one run; [the journal](the-whole-fleet.md) has the commands.
 
-| | [`fleet`](../../docs/results/fleet.json), 360 s | [a partition for each player](../../docs/results/fleet-six-million.json), 30 s with no faults | target |
+| | [`fleet`](results/fleet-on-31d240cc.json), 360 s | [a partition for each player](../../docs/results/fleet-six-million.json), 30 s with no faults | target |
 |---|--:|--:|---|
 | partitions | 420,000 | 6,000,000 | |
 | writes a second; moves a minute | 899,939; 29,865 | 899,844; 29,470 | |

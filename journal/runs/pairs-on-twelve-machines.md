@@ -61,3 +61,29 @@ This is `peak` ×3 at level 5, for 20 s.
 | CPU a write, µs | 259, 256, 261 | 236, 228, 236 |
 
 A profile of a node's thread at ×1 was flat. Only the release of kernel locks (13%), which we take for wake-ups, and copying (5%) stood out.
+
+## All of it, beside the last release
+
+These are plain release builds, each at its newest level, under the lab and SDK of `0cb37072`. Each run measured 30 s. In every set, some machine lost 28 to 68% of its time.
+
+| | `bf22d2d2` | `0cb37072` |
+|---|---|---|
+| `peak` ×1: stolen in all, % | 21, 20, 22 | 30, 26, 21 |
+| and at the busiest site | 40, 28, 10 | 41, 12, 16 |
+| a bare write's p99 on the median machine, ms | 18, 14, 18 | 51, 22, 29 |
+| write p50 | 11.8, 11.3, 10.6 | 18.3, 12.9, 11.6 |
+| write p99 | 1,229; 57; 147 | 168, 85, 89 |
+| CPU a write, µs | 324, 288, 314 | **361, 360, 408** |
+| leaders balanced a minute | 3,612; 54; 1,482 | **7,456; 9,552; 12,834** |
+| elections with no fault | 0, 0, 0 | 554, 1, 0 |
+| `zone-loss` ×1: stolen during the loss, % | 29, 24, 17 | 24, 22, 20 |
+| recovery's p99, ms | 1,130; 1,098; 1,794 | 885; 868; 1,049 |
+| the bystanders' worst p99 | failed, 211, 137 | 155, 122, 98 |
+| failed elsewhere | 33,357; 0; 0 | 483, 0, 0 |
+| `zone-loss` ×3: stolen during the loss, % | 33, 16, 16 | 27, 28, 12 |
+| write p99 before it | failed; 1,483; failed | 93, 43, 78 |
+| recovery's p99 | 1,278; 1,188; 1,950 | 1,081; 1,311; 786 |
+| failed elsewhere | 254,491; 37,599; 403,720 | 39,888; 142,399; 0 |
+
+The collapses of a starved site are mostly gone, and a lost zone recovers sooner at ×1. The typical write was slower in all three pairs of `peak`, on machines whose bare write was slower too. It took 11 to 30% more CPU.
+A site's most writes were not timed here: at six times the load, these machines starve the lab first.

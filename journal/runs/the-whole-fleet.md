@@ -58,7 +58,7 @@ An earlier run of the same had at least one such answer. It was never judged, si
 
 ## The whole, on `31d240cc`
 
-240 machines, seed 9304, with the scenario's own length, load and faults. [The figures](../../docs/reference/benchmarks.md#the-fleet) and [the report](../../docs/results/fleet.json) are in the docs. **It passed every check, and met 4 of its 25 targets.**
+240 machines, seed 9304, with the scenario's own length, load and faults. See [the figures](earlier-figures.md#the-fleet) and [the report](results/fleet-on-31d240cc.json). **It passed every check, and met 4 of its 25 targets.**
 
 - We guessed that a machine for each site would stay under half busy. From outside the median was at 74%, and at most 256 machines could be had. The nodes used 2.0 cores of each, and the load 0.4. The rest went to tunnels, the kernel and the hypervisor.
 - Latency went with the machine. The sites' own p99s ran from 18 ms to 627, with a median of 42, and their steal from 0 to 48%. Even at the p50, 12 of a write's 16 ms were on links and in replication, where the network accounts for 4.

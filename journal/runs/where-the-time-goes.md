@@ -22,7 +22,7 @@ The scenario's 360 s were cut to 240, for the machines' cost. So the zone was da
 
 ## The whole fleet on `09236fb0`
 
-240 machines, 960 nodes, 900,000 writes a second and as many reads. One run, in which the hypervisor took 10.7%. The nodes were a plain release build, and the lab was `015fc265` without link-time optimisation.
+240 machines, 960 nodes, 900,000 writes a second and as many reads. [One run](results/fleet-on-09236fb0.json), in which the hypervisor took 10.7%. The nodes were a plain release build, and the lab was `015fc265` without link-time optimisation.
 It ran **at level 1,** as did the twelve machines below: `lab secrets` drew no founding, which we learnt afterwards. So it lacked what later levels add, such as the quicker detection of failures.
 **Nothing was lost and no answer was wrong,** in 448 million operations. **One check failed:** a request got no answer in 5 s, at a machine whose bare write had a p99 of 1.5 s. It met 3 of its 25 targets.
 
@@ -96,3 +96,68 @@ Four zones of three sites, with [the earlier settings](a-disk-for-each-site.md#t
 | failed elsewhere | 0 | | | 12,047 | 204,318 |
 
 At ×6 and ×10 the machines were too starved for the lab, so those are not the product's limit. Both failed the check that every request is answered in 5 s, 28 and 169 times. None lost a write or answered wrongly.
+
+## The whole fleet again, on `0cb37072`
+
+This is after the work on the window, on slow nodes, on snapshots and on a lost zone. [One run](../../docs/results/fleet.json), with seed 9720, of a plain release build at level 5, on other machines. The hypervisor took 14.5%.
+**It passed every check,** of 449 million operations, and met 3 of its 25 targets. The two runs differ in code, level, machines and the lab's build, so no difference between them is one change's gain.
+
+| a `local` write, ms | took | before | the limit, on the median machine | times the limit |
+|---|--:|--:|--:|--:|
+| typical | 15.8 | 17.3 | 8.3 | 1.9 |
+| the slowest 1%, at the median site | 51 | 50 | 28 | 1.8 |
+| the slowest 1%, of all | **111** | 200 | | |
+| the site furthest from its own limit, at the p99 | | | | 3.9, and 25 before |
+
+178 of the 240 sites were within twice their own limit at the p99, against 171. None was under 15 ms, and the best bare write had a p99 of 9.3. The limit is again raised by the product's own packets.
+
+| each phase, by machine | half | 90% | the last |
+|---|--:|--:|--:|
+| nodes ready, s | 1.7 | 2.3 | 5.2 |
+| partitions created and filled, s | 11.4 | 15.2 | 37.4 |
+| rush hour: write p50, ms | 15.3 | 25.9 | 71 |
+| its p99 | 51 | 162 | 1,090 |
+| the part of a write that passed in the lab, p99 | 4 | 13.9 | 52 |
+| a bare write's p99 | 26 | 114 | 928 |
+| a near move's p99 | 175 | 4,882 | 27,656 |
+| recovery from a site's loss, p99 | 324 | 412 | 412 |
+| from a zone's | 1,491 | 3,342 | 3,506 |
+| its bystanders' worst p99 | 71 | 287 | 3,555 |
+| recovery as the zone returns, p99 | 6,029 | 6,226 | 6,455 |
+| requests that failed elsewhere, of 19,808 | 1 | 3 | 3,542 |
+| everything read back, s | 0.8 | 1.4 | 12.3 |
+| stolen in rush hour; in the worst later phase, % | 12; 17 | 30; 44 | 59; 66 |
+
+| the quickest 90% of machines, % of their cores | nodes | lab | sending: tunnels and kernel | stolen | idle, waiting for the disk | idle |
+|---|--:|--:|--:|--:|--:|--:|
+| rush hour | 24 | 4 | 21 | 12 | 1 | 38 |
+| the zone is dark | 26 | 4 | 19 | 11 | 1 | 40 |
+
+| what a write waited for, mean ms | the client's link | credit (`retry`) | sync | replication | turn and reply | lab | other |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| typical, at the quickest 90% of sites | 4.7 | 0 | 2.4 | 7.4 | 1.0 | 0.5 | 0 |
+| their slowest 1% | 20.6 | 0.3 | 5.8 | 22.9 | 4.2 | 2.3 | 1.9 |
+| the slowest 1% at the other sites | **201** | 113 | 8.2 | 38.6 | 4.9 | 15 | 11.5 |
+
+**The last were now last for their machines.** All twelve last sites lost 16 to 59% of their time, and their p99s were 1.2 to 3.2 times their bare writes'. The lab was late at 16 sites.
+No request failed before the faults, against 6,877, and the busiest site was not among the last.
+
+### What got worse
+
+| | before | now |
+|---|--:|--:|
+| handoffs a minute with no fault, for 30,000 moves | 257,000 | **738,000** |
+| of them balanced; followed | 79,000; 47,000 | 405,000; 253,000 |
+| snapshots, MB/s | 105 | 244 |
+| elections with no fault | 2,869 | 8,468 |
+| frames a write; packets a second from the median machine | 3.2; 16,700 | 4.6; 26,200 |
+| recovery from a zone's loss, p50 / p99 in ms | 721 / 1,696 | 733 / 3,195 |
+| moves that failed | 1,174 | 3,362 |
+
+### What stands in the way
+
+1. **Leaders that never rest.** We infer that they leave a machine as it wakes late, and are drawn back as that passes, since steal moves from one machine to another within a minute. It is not traced.
+   At the median site 7.4 of 15.3 ms are replication, and a bare round trip takes 6.7 ms here against 2 to 3 on twelve machines. So fewer packets are the lever for the typical write, and that takes leaders and followers that stay together.
+2. **The clients' own machines.** A site's load shares its machine, so moving its leaders cannot help it. `link` is now 61 of the fleet's 111 ms.
+3. **A zone's return** still takes 6 s, and 98% of the failures were at its ten sites then. Twelve machines do not show it.
+4. **A zone's loss** is no quicker in the fleet, although it is [on twelve machines](pairs-on-twelve-machines.md#all-of-it-beside-the-last-release). We have not traced that. The repair had about 150 of 34,000 partitions left in its last 6 s.
