@@ -57,7 +57,7 @@ Spare nodes then took 11 cores and the hubs 5. By reading, an SDK spreads its ca
 
 ## Three full zones
 
-`fleet` ran for its whole 360 s on two sets of 30 machines: `daf96151` with seed 9541, and `9cfed9b8` with 9551. Each passed every check, of 80 million operations. [The figures](../../docs/running/scale.md#what-has-run) and [the second's report](../../docs/results/three-zones.json) are in the docs.
+`fleet` ran for its whole 360 s on two sets of 30 machines: `daf96151` with seed 9541, and `9cfed9b8` with 9551. Each passed every check, of 80 million operations. The first had a write p50 and p99 of 9.9 and 51 ms, with 8% stolen. [The second's figures](../../docs/running/scale.md#what-has-run) and [report](../../docs/results/three-zones.json) are in the docs.
 The second set was far quieter, so the two do not compare the builds.
 
 ```sh
