@@ -153,6 +153,7 @@ Partitions that stopped serving although their disks were there.
 - [A late receipt cancelled keys that were owed, and left the lag growing](a-late-receipt.md)
 - [A thawed leader left writes out of a new feed](a-feed-that-a-thawed-leader-missed.md)
 - [A later election kept a deposed leader's write, and a new group never got it](a-write-that-a-later-election-kept.md)
+- [A silent node's followers were counted under another keyspace, and a new group missed writes](followers-counted-under-another-keyspace.md)
 - [One player's timer replaced another's](two-players-one-timer.md)
 - [A deposed leader gave out cancelled timers and erased values](what-a-deposed-leader-gave.md)
 - [A watcher was given another's refusal](a-refusal-for-another-watcher.md).

@@ -4,7 +4,7 @@
 
 | how `keyspace alter --feed` and `backup follow` stalled | cause | fix | test, in `recovery::feeds` |
 |---|---|---|---|
-| For a keyspace with f_d = 2, beside two dead nodes and a leaderless `local` partition | A node had one count of leaderless replicas, for all keyspaces | Its status also has the count of each, and those of other keyspaces are taken off | `a_leaderless_partition_of_another_keyspace…` |
+| For a keyspace with f_d = 2, beside two dead nodes and a leaderless `local` partition | A node had one count of leaderless replicas, for all keyspaces | Its status also has the count of each, and those of keyspaces with another f_d are taken off | `a_leaderless_partition_of_another_keyspace…` |
 
 **Cost.** A status is longer by the names of the keyspaces that have leaderless replicas. A node of `bf22d2d2` names none, so all of its count still holds the command up.
 
@@ -15,4 +15,4 @@ The command also waits for a node that answers clients and hears no peer, as `bf
 We counted such a node as silent, if the change could not reach it from peer to peer. The command then ended 0.4 s after the cut, where a frozen node's status holds it up for 2 s.
 In one run of 13 the links were mended at once, a write to a new partition that the node had led was confirmed, and the group got nothing for 90 s. A loss is worse than the wait, so the fix is out.
 
-That is not traced. A guess: the count of leaderless replicas leaves out those that are between leaders, for five seconds after a creation or a move. If so, a frozen node can do the same in a shorter window.
+The cause was [in the fix that stayed](followers-counted-under-another-keyspace.md), and is mended. This one has not been tried again since.

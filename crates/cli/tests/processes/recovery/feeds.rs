@@ -4,12 +4,12 @@ use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use edgeward_client::api::feed_record::Event;
-use edgeward_client::api::{FeedRecord, FeedRequest, GetStatusRequest, call};
+use edgeward_client::api::{AlterKeyspaceRequest, FeedRecord, FeedRequest, GetStatusRequest, call};
 use edgeward_client::{Client, Feed, Reason, RequestId};
-use edgeward_link::{Cut, Rules};
+use edgeward_link::{Cut, End, Rules};
 use edgeward_local::loopback_addresses;
 use edgeward_topology::{NodeId, TopologyFile};
-use futures_util::future::try_join_all;
+use futures_util::future::{select_ok, try_join_all};
 use serde_json::Value as Json;
 
 use super::in_place::give;
@@ -402,6 +402,50 @@ async fn a_group_begins_only_once_a_frozen_node_leads_nothing() {
     let is_done = |it: &Told| names.iter().all(|name| !it.of(name).is_empty());
     let told = Told::default().by(&mut client.feed("local", "audit"), is_done).await;
     assert!(told.0.values().flatten().all(|it| it.version == 2 && !it.request_id.is_empty()));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_frozen_node_that_leads_much_of_another_keyspace_leaves_nothing_out_of_a_group() {
+    let (cluster, frozen) = (TestCluster::running(1, &[]), NodeId(2));
+    cluster.run("keyspace create crowd");
+    let (client, other) = (cluster.client_at("z0-s2").await, cluster.client().await);
+    let names = Vec::from_iter((0..205).map(|it| format!("p{it}")));
+    // Their followers are counted together, under the keyspace of the first of them.
+    let few = &names[100..105];
+    for name in &names {
+        let keyspace = if few.contains(name) { "local" } else { "crowd" };
+        let partition = client.partition(keyspace, name.clone());
+        partition.put("k", "1").await.unwrap();
+        partition.move_to("z0-s2").await.unwrap();
+    }
+    cluster.until_settled();
+    cluster.pause(frozen).unwrap();
+    // No news of the group waits for it when it thaws.
+    let cuts = vec![Cut {
+        from: [0, 1].map(|it| End::Node(NodeId(it))).into(),
+        to: vec![End::Node(frozen)],
+    }];
+    cluster.set_rules(&Rules { cuts, ..Rules::harmless() }).unwrap();
+    // They are counted so for about a second. One of these commands asks within it, and the first to succeed counts.
+    let alter = async |turn: u32| {
+        tokio::time::sleep(Duration::from_millis(100) * turn).await;
+        let (keyspace, add_feed_groups) = ("local".into(), vec!["audit".into()]);
+        let change = AlterKeyspaceRequest { keyspace, add_feed_groups, ..Default::default() };
+        other.alter_keyspace(change).await
+    };
+    select_ok((0..15).map(|it| Box::pin(alter(it)))).await.unwrap();
+    cluster.resume(frozen).unwrap();
+    let thawed = cluster.client_of(&[frozen], "z0-s2").await;
+    let put = async |name: &String| thawed.partition("local", name.clone()).put("k", "2").await;
+    let mend = async {
+        // The writes have most likely reached it by then.
+        thawed.cluster(Some(2)).await.unwrap().get_status(GetStatusRequest {}).await.unwrap();
+        cluster.set_rules(&Rules::harmless()).unwrap();
+    };
+    tokio::join!(try_join_all(few.iter().map(put)), mend).0.unwrap();
+    let is_done = |it: &Told| few.iter().all(|name| !it.of(name).is_empty());
+    let told = Told::default().by(&mut client.feed("local", "audit"), is_done).await;
+    assert!(told.0.values().flatten().all(|it| (it.event(), it.version) == (Event::Change, 2)));
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -168,11 +168,18 @@ fn first_obstacle<'a>(
     let is_behind = |it: &NodeStatus| it.catalog_version < catalog.version;
     let heard = BTreeSet::from_iter(statuses.values().flat_map(peers_up));
     let is_unheard = |it: &NodeId| heard.contains(it) && !statuses.contains_key(it);
+    // Followers that have the same members are counted together, under the keyspace of any one. So a count is
+    // surely of others only if their groups have another size. That of the system's partitions varies.
+    let is_apart = |label: &str| {
+        let other = catalog.keyspaces.get(&catalog.resolve(label));
+        let mut own = catalog.keyspaces.iter().filter(|it| public_name(it.0) == name);
+        other.is_some_and(|other| own.all(|it| it.1.tolerance.f_d != other.tolerance.f_d))
+    };
     // A replica counts as leaderless while the leader that it knows of is down.
     let may_follow_silent = |status: &NodeStatus| {
         status.stats.as_ref().is_none_or(|it| {
             // A node of `bf22d2d2` names no keyspace, so all of its count remains.
-            let others = it.leaderless_by_keyspace.iter().filter(|it| public_name(it.0) != name);
+            let others = it.leaderless_by_keyspace.iter().filter(|it| is_apart(it.0));
             let is_leaderless = it.leaderless > others.map(|(_, count)| count).sum();
             it.counting || it.catalog_version < catalog.version || is_leaderless
         })
@@ -208,4 +215,37 @@ async fn ask(
         false => Some((node, others.status(node, within).await?)),
     };
     join_all(nodes.into_iter().map(ask)).await.into_iter().flatten().collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use edgeward_node::{Keyspace, SYSTEM_KEYSPACE};
+    use edgeward_topology::{Tolerance, Topology, TopologyFile};
+
+    use super::*;
+
+    #[test]
+    fn followers_that_may_be_counted_under_another_keyspace_hold_a_group_up() {
+        let addresses = |it| (format!("{it}:1"), format!("{it}:2"));
+        let topology = Topology::new(TopologyFile::grid([1, 5, 1], |_, _| 40, addresses));
+        let mut catalog = Catalog::founding(topology.unwrap());
+        for (name, f_d) in [("crowd", 1), ("sturdy", 2)] {
+            catalog.keyspaces.insert(name.into(), Keyspace::new(Tolerance { f_d, f_z: 0 }));
+        }
+        let is_held_up_by = |label: &str| {
+            let (catalog_version, leaderless) = (catalog.version, 3);
+            let leaderless_by_keyspace = [(label.into(), leaderless)].into();
+            let stats = Some(api::Stats {
+                catalog_version,
+                leaderless,
+                leaderless_by_keyspace,
+                ..Default::default()
+            });
+            let status = NodeStatus { catalog_version, stats, ..Default::default() };
+            let statuses = (0..4).map(|it| (NodeId(it), status.clone())).collect();
+            first_obstacle(&catalog, "local", &statuses) == Some(Obstacle::Leads("z0"))
+        };
+        let labels = ["local", "crowd", SYSTEM_KEYSPACE, "dropped@3", "sturdy"];
+        assert_eq!(labels.map(is_held_up_by), [true, true, true, true, false]);
+    }
 }
