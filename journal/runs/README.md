@@ -53,4 +53,5 @@ What checks and measurements found, each on the commit that it names.
 - [Pairs on twelve machines](pairs-on-twelve-machines.md): what the changes for speed gain with a machine for each site.
 - [The check of the promises on `23319d84`](the-check-of-23319d84.md), with feeds, rewinds, timers and the upgrade: nothing lost, one hang, and few seeds.
 - [The tests of the fixes after `bf22d2d2`](the-tests-of-the-fixes.md): what is open, what held, and what is not timed.
+- [The tests of the work on speed](the-tests-of-the-speed-work.md): the finds, what held, the second reading of changed tests, and leads.
 - [`peak` at `0078ca98`](peak-at-0078ca98.md), five times in turn with `bf22d2d2`: a shorter tail whose cause is not shown, more CPU, and balancing with no fault.
