@@ -22,6 +22,8 @@ services:
       - /etc/machine-id:/etc/machine-id:ro
       # The node's seal must outlast the container, or a restart beside a dead node has to wait.
       - /dev/shm:/dev/shm
+      # Its counterfoil must outlast a reboot, or a volume that is put back can lose writes.
+      - /var/tmp:/var/tmp
 
 # The names are fixed, so that the node finds its volumes wherever this file is kept.
 volumes:

@@ -71,9 +71,12 @@ spec:
             - { name: data, mountPath: /var/lib/edgeward }
             - { name: secrets, mountPath: /var/lib/edgeward-secrets }
             - { name: shm, mountPath: /dev/shm }
-      # The node's seal must outlast the pod, or a restart beside a dead node has to wait.
+            - { name: host, mountPath: /var/tmp }
       volumes:
+        # The node's seal must outlast the pod, or a restart beside a dead node has to wait.
         - { name: shm, hostPath: { path: /dev/shm, type: Directory } }
+        # Its counterfoil must outlast a reboot, or a volume that is put back can lose writes.
+        - { name: host, hostPath: { path: /var/tmp, type: Directory } }
   # Name a class of local volumes, with volumeBindingMode: WaitForFirstConsumer.
   volumeClaimTemplates:
     - metadata: { name: data }

@@ -5,6 +5,7 @@ How each bug showed, what caused it, the fix, its test and its cost. [The design
 
 ## Disks
 
+- [Volumes that were put back on rebooted hosts served without confirmed writes](volumes-put-back-on-rebooted-hosts.md)
 - [A keeper that had been dead was excused, and it alone knew](a-keeper-that-was-excused.md)
 - [Three disks that were proved old healed from each other](old-disks-that-healed-each-other.md)
 - [A restart let old disks heal from each other again](a-doubt-that-a-restart-ended.md)

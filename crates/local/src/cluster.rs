@@ -234,6 +234,8 @@ impl Cluster {
     pub fn node_command(&self, node: NodeId) -> Command {
         let mut command = self.command(&["node"], node);
         command.arg("--secrets").arg(&self.secrets);
+        // Older releases would refuse the flag.
+        command.env("EDGEWARD_HOST_DATA", self.node_folder(node));
         command.arg("--metrics-address").arg(self.metrics_address(node).to_string());
         if self.spec.rules.is_some() {
             command.arg("--faults").arg(self.rules_path());
@@ -284,6 +286,12 @@ impl Cluster {
         let data = self.data_folder(node);
         // A disk whose label cannot be read will not be asked for its seal.
         Ok(folder::label(&data).map_or(Ok(()), |_| folder::forget_seal(&data))?)
+    }
+
+    /// Likewise, and takes what it kept on its host's own disk too, as if the machine were a new one.
+    pub fn replace_host(&self, node: NodeId) -> Result<()> {
+        self.power_off(node)?;
+        Ok(folder::forget_counterfoil(&self.data_folder(node), &self.node_folder(node))?)
     }
 
     /// Asks a node to stop with SIGTERM, and waits until it has.

@@ -21,6 +21,8 @@ pub struct Config {
     pub host: Option<String>,
     /// The folder that is the node's disk.
     pub data: PathBuf,
+    /// A folder on the host's own disk, which is not put back with that.
+    pub host_data: PathBuf,
     /// Present if this process has just founded that disk.
     pub birth: Option<Birth>,
     /// Its keys and certificates.

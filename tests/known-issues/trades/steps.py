@@ -4,7 +4,6 @@ import glob
 import json
 import os
 import shutil
-import subprocess
 import time
 from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
@@ -48,20 +47,6 @@ def cut_power(rig: Rig, *nodes: int) -> None:
     for it in files:
         if it.startswith("/dev/shm/edgeward-"):
             os.remove(it)
-
-
-def snapshot(rig: Rig, *nodes: int) -> None:
-    """Copies the nodes' volumes as of one moment."""
-    rig.pause(*nodes)
-    time.sleep(0.05)
-    each(lambda n: subprocess.run(["cp", "-a", f"{rig.dir}/n{n}/data", f"{rig.dir}/n{n}/snapshot"], check=True), nodes)
-    rig.resume(*nodes)
-
-
-def put_back(rig: Rig, *nodes: int) -> None:
-    for n in nodes:
-        shutil.rmtree(f"{rig.dir}/n{n}/data")
-        os.rename(f"{rig.dir}/n{n}/snapshot", f"{rig.dir}/n{n}/data")
 
 
 def wipe(rig: Rig, n: int) -> None:

@@ -22,6 +22,9 @@ use crate::identity::{Identity, IdentityArgs};
 pub(crate) struct Args {
     #[command(flatten)]
     identity: IdentityArgs,
+    /// A folder on the host's own disk, in no snapshot of the data. A small file there shows a volume that was put back
+    #[arg(long, env = "EDGEWARD_HOST_DATA", value_name = "DIR", default_value = "/var/tmp")]
+    host_data: PathBuf,
     /// Listen at this address, and not at the hosts that the topology gives
     #[arg(long, env = "EDGEWARD_LISTEN_HOST", value_name = "IP", value_parser = addresses::ip)]
     listen_host: Option<IpAddr>,
@@ -163,6 +166,7 @@ pub(crate) fn run(args: Args) -> anyhow::Result<()> {
         topology,
         host,
         data: args.identity.data().to_owned(),
+        host_data: args.host_data,
         birth: has_founded_disk.then_some(birth),
         secrets: args.identity.secrets(),
         plaintext: testing.plaintext,

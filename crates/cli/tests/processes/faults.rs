@@ -169,7 +169,7 @@ pub(crate) fn snapshot_volume(cluster: &TestCluster, node: NodeId) {
 }
 
 /// Takes the snapshots at one moment, so that none of them shows another to be old.
-fn snapshot_together(cluster: &TestCluster, nodes: &[NodeId]) {
+pub(crate) fn snapshot_together(cluster: &TestCluster, nodes: &[NodeId]) {
     nodes.iter().for_each(|node| cluster.pause(*node).unwrap());
     for node in nodes {
         let backup = cluster.folder().join(format!("backup-{node}"));
@@ -178,10 +178,10 @@ fn snapshot_together(cluster: &TestCluster, nodes: &[NodeId]) {
     nodes.iter().for_each(|node| cluster.resume(*node).unwrap());
 }
 
-/// The host reboots too, so only other nodes can tell that the disk is old.
+/// The host is replaced too, so only other nodes can tell that the disk is old.
 pub(crate) fn put_back_volume(cluster: &TestCluster, node: NodeId) {
     put_back_under_seal(cluster, node);
-    cluster.power_off(node).unwrap();
+    cluster.replace_host(node).unwrap();
 }
 
 /// The label is left alone, as by a restored volume.

@@ -1,11 +1,13 @@
 //! Restarts beside a dead mate, on hosts that have kept their memory, lost it, or gone back with it.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::os::unix::fs::FileExt;
 
 use edgeward_topology::NodeId;
 
 use crate::clients::{run, shell, until_well};
+use crate::faults::{put_back_under_seal, snapshot_together};
 use crate::support::{TestCluster, until};
 
 const RESTARTED: NodeId = NodeId(1);
@@ -53,6 +55,31 @@ fn a_host_that_reboots_beside_a_dead_node_serves_once_it_is_vouched_for() {
     [DEAD, RESTARTED].into_iter().for_each(|node| cluster.power_off(node).unwrap());
     cluster.start(RESTARTED).unwrap();
     check_waits_for_the_command_that_status_prints(&cluster);
+}
+
+/// Every keeper goes back too, so only the hosts' own disks can tell.
+#[test]
+fn volumes_that_are_put_back_on_rebooted_hosts_refuse() {
+    let cluster = TestCluster::running(1, &[]);
+    until_whole(&cluster);
+    snapshot_together(&cluster, cluster.nodes());
+    for node in cluster.nodes() {
+        // The first few may be of batches that the snapshot has.
+        let mut counterfoils = BTreeSet::new();
+        until("the counterfoil to pass the snapshot", || {
+            shell(&cluster, "edgeward put local/ada gold 200");
+            let read = shell(&cluster, &format!("cat $OUT/{node}/edgeward-counterfoil-*"));
+            counterfoils.insert(read.stdout);
+            counterfoils.len() > 4
+        });
+    }
+    for node in cluster.nodes() {
+        put_back_under_seal(&cluster, *node);
+        cluster.power_off(*node).unwrap();
+    }
+    cluster.start_all().unwrap();
+    cluster.nodes().iter().for_each(|it| cluster.until_metric(*it, "disk_old", |it| it == 1.0));
+    assert!(!shell(&cluster, "edgeward get local/ada gold --timeout 3s").status.success());
 }
 
 /// A file stands for the hypervisor's device.

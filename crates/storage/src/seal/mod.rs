@@ -9,6 +9,9 @@
 //! Wherever else a volume runs, its log only grows, and its note keeps the name of its last run on each host.
 //!
 //! The seal also carries a *legacy*: what the run wants the next to know, if that has its disk.
+//!
+//! A *counterfoil* on the host's own disk has the name and the record too, and outlasts a reboot. It lags, and may
+//! be put back with the whole machine. **So it counts against a disk, and never for it.**
 
 mod note;
 
@@ -17,6 +20,7 @@ use std::sync::Arc;
 use bytes::{Buf, BufMut};
 use xxhash_rust::xxh3::xxh3_64;
 
+use self::note::{MANY_RUNS, ONE_HOST};
 pub(crate) use self::note::{NOTE, Note};
 use crate::files::Files;
 use crate::{Error, Lsn};
@@ -32,7 +36,26 @@ pub(crate) trait HostMemory: Send + Sync {
     fn write_at(&self, offset: u64, bytes: &[u8]) -> Result<(), Error>;
 }
 
-/// What a start has found in its host's memory.
+/// A run, and a record that it had synced.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Counterfoil {
+    pub(crate) run: u64,
+    pub(crate) synced: Lsn,
+}
+
+/// A place that outlasts a reboot, and is no part of the volume.
+pub(crate) trait HostDisk: Send + Sync {
+    /// What an earlier run left.
+    fn found(&self) -> Option<Counterfoil>;
+
+    /// Replaces that soon, and does not wait.
+    fn note(&self, counterfoil: Counterfoil);
+}
+
+/// What a host has for a disk.
+pub(crate) type Host = (Arc<dyn HostMemory>, Option<Arc<dyn HostDisk>>);
+
+/// What a start has found on its host.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub enum LastSeal {
     /// There is none, or it is from before the machine was rebooted or resumed.
@@ -54,7 +77,7 @@ impl LastSeal {
             return (Self::Missing, None);
         };
         let found = match legacy {
-            _ if synced > last.0 || note.has_missed(run) => Self::Behind,
+            _ if synced > last.0 || note.has_missed(run, ONE_HOST) => Self::Behind,
             Some(legacy) if note.is_of(run) => Self::Matching(legacy.to_vec()),
             Some(_) => Self::Mismatched,
             None => Self::Missing,
@@ -73,7 +96,11 @@ impl LastSeal {
 
 /// The seal of the present run.
 #[derive(Clone)]
-pub struct Seal(Arc<dyn HostMemory>);
+pub struct Seal {
+    memory: Arc<dyn HostMemory>,
+    disk: Option<Arc<dyn HostDisk>>,
+    run: u64,
+}
 
 impl Seal {
     /// Replaces what the next run is told. A crash meanwhile may leave it nothing.
@@ -81,44 +108,49 @@ impl Seal {
         let mut bytes = words(&[legacy.len() as u64, xxh3_64(legacy)]);
         bytes.extend(legacy);
         // The memory may be full, but a seal's first page is there already.
-        self.0.write_at(LEGACY_AT, &bytes).or_else(|_| self.void())
+        self.memory.write_at(LEGACY_AT, &bytes).or_else(|_| self.void())
     }
 
     /// Leaves the next run nothing.
     pub fn void(&self) -> Result<(), Error> {
-        self.0.write_at(LEGACY_AT, &words(&[u64::MAX]))
+        self.memory.write_at(LEGACY_AT, &words(&[u64::MAX]))
     }
 
     /// Seals a disk whose log ends at `last`, for a run whose name is made from a `random` number. The
     /// legacy of a seal that matches stays, until the run has one of its own.
     pub(crate) fn renew(
-        memory: Arc<dyn HostMemory>,
+        (memory, disk): Host,
         files: &dyn Files,
         (machine, random): (u64, u64),
         last: Lsn,
     ) -> Result<(Self, LastSeal), Error> {
         let note = Note::read(files);
-        let (found, sealed) = LastSeal::find(&memory.read_all()?, machine, &note, last);
+        let (mut found, sealed) = LastSeal::find(&memory.read_all()?, machine, &note, last);
+        let counterfoil = disk.as_ref().and_then(|it| it.found());
+        if counterfoil.is_some_and(|it| it.synced > last || note.has_missed(it.run, MANY_RUNS)) {
+            found = LastSeal::Behind;
+        }
         let run = note::name_after(sealed, random);
-        let seal = Self(memory);
+        let seal = Self { memory, disk, run };
         if !matches!(found, LastSeal::Matching(_)) {
             seal.void()?;
         }
         // The note comes before the seal's name, or a crash between them would look like an old disk.
         if found == LastSeal::Behind {
-            seal.note_synced(Lsn(u64::MAX))?;
+            seal.memory.write_at(SYNCED_AT, &words(&[u64::MAX]))?;
             // An error would have the run go on unsealed, and without the verdict.
             note.write(files, Some(run)).ok();
-            seal.0.write_at(0, &words(&[machine, run]))?;
+            seal.memory.write_at(0, &words(&[machine, run]))?;
         } else {
             note.write(files, Some(run))?;
-            seal.0.write_at(0, &words(&[machine, run, last.0]))?;
+            seal.memory.write_at(0, &words(&[machine, run, last.0]))?;
         }
         Ok((seal, found))
     }
 
     pub(crate) fn note_synced(&self, last: Lsn) -> Result<(), Error> {
-        self.0.write_at(SYNCED_AT, &last.0.to_le_bytes())
+        self.disk.iter().for_each(|it| it.note(Counterfoil { run: self.run, synced: last }));
+        self.memory.write_at(SYNCED_AT, &last.0.to_le_bytes())
     }
 }
 

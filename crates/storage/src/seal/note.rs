@@ -17,7 +17,9 @@ const MAX_NAMES: usize = SECTOR / 8 - 1;
 /// Names are multiples of this. Any other is from a release whose notes had one name and no checksum.
 const UNIT: u64 = 1 << 16;
 const MAX_STEP_UNITS: u64 = 1 << 12;
-const ONE_HOST: u64 = 1 << 32;
+pub(super) const ONE_HOST: u64 = 1 << 32;
+/// A counterfoil can miss many runs on its host, such as those of an older release.
+pub(super) const MANY_RUNS: u64 = 1 << 44;
 const UNSEALED: u64 = 0;
 
 pub(crate) enum Note {
@@ -60,11 +62,11 @@ impl Note {
         self.names().first() == Some(&run)
     }
 
-    /// A later name stands for `run`, since a start can end between its note and its seal.
-    pub(super) fn has_missed(&self, run: u64) -> bool {
+    /// A name that is later by less than `reach` stands for `run`, since a start can end between its note and its seal.
+    pub(super) fn has_missed(&self, run: u64, reach: u64) -> bool {
         run.is_multiple_of(UNIT)
             && !matches!(self, Self::Damaged)
-            && !self.names().iter().any(|name| name.wrapping_sub(run) < ONE_HOST)
+            && !self.names().iter().any(|name| name.wrapping_sub(run) < reach)
     }
 
     fn names(&self) -> &[u64] {
@@ -112,8 +114,8 @@ mod tests {
         let mut bytes = words(&[run]);
         bytes.resize(NOTE_BYTES, 0);
         let note = Note::Names(decode(&bytes).unwrap());
-        assert!(note.is_of(run) && !note.has_missed(elsewhere));
-        assert!(note.has_missed(name_after(Some(run), 0)));
+        assert!(note.is_of(run) && !note.has_missed(elsewhere, ONE_HOST));
+        assert!(note.has_missed(name_after(Some(run), 0), ONE_HOST));
     }
 
     #[test]

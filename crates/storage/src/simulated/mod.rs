@@ -181,12 +181,13 @@ impl Drive {
         state.contents.directory.lose_power(&mut state.random);
     }
 
-    /// As [`folder::seal`](crate::folder::seal).
+    /// As [`folder::seal`](crate::folder::seal), on a host that keeps no counterfoil.
     pub fn seal(&self, log: &mut Log) -> Result<(Seal, LastSeal), Error> {
         let process = Arc::new(self.process());
         // A real seal's file is named after its disk, so no other disk finds it.
         let disk = label::read(&*process)?.salt.0;
-        log.seal(process.clone(), (disk, xxhash_rust::xxh3::xxh3_64(&process.born.to_le_bytes())))
+        let random = xxhash_rust::xxh3::xxh3_64(&process.born.to_le_bytes());
+        log.seal((process, None), (disk, random))
     }
 
     /// Kills the process, and moves the drive to a host with this memory. Returns that of the last.

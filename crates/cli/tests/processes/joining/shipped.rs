@@ -15,6 +15,7 @@ impl Launch {
         let unit = include_str!("../../../../../deploy/edgeward.service");
         let hooks = ["ExecStartPre", "ExecStartPost", "ExecCondition", "ExecStop"];
         assert!(!hooks.iter().any(|hook| unit.contains(hook)), "this test must run that too");
+        assert!(unit.contains("EDGEWARD_HOST_DATA="), "PrivateTmp would take the counterfoil");
         let start = unit.lines().find_map(|line| line.strip_prefix("ExecStart=")).unwrap();
         Self { args: start.split(' ').skip(1).map(String::from).collect(), variables: node_env() }
     }
@@ -50,6 +51,7 @@ impl Launch {
     fn keeping_state_in<'a>(self, mounts: impl Iterator<Item = &'a str>) -> Self {
         let mounts: Vec<_> = mounts.collect();
         assert!(mounts.contains(&"/dev/shm"), "a seal would end with its container");
+        assert!(mounts.contains(&"/var/tmp"), "so would a counterfoil");
         for (name, path) in self.variables.iter().filter(|(_, value)| value.starts_with('/')) {
             assert!(mounts.contains(&path.as_str()), "{name} is on no volume");
         }

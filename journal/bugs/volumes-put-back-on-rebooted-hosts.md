@@ -1,0 +1,34 @@
+# Volumes that were put back on rebooted hosts served without confirmed writes
+
+**Who found it.** A tester, who tried each of the fault model's limits on real nodes.
+
+**How it showed.** A zone's volumes were copied, took a write, and were put back after a power cut. All six partitions served without it, and `status --check` passed.
+It took a cut, or a write in the last second before the keepers heard. A whole cluster that was put back lost everything since its snapshots.
+
+**Cause.** The seal was the only exact record outside the volume, and a reboot takes it.
+
+**Fix.** A *counterfoil* on the host's own disk has the seal's run and position. It counts against a volume and never for it, so it may lag or be missing, and the restart rule is unchanged.
+It is in `/var/tmp`, which every user can write and a reboot leaves. The files in `deploy/` give the node such a folder.
+
+| also weighed | why not |
+|---|---|
+| Write it from the log's thread | A write to the page cache waits for the host's journal, for throttling, and for a frozen file system |
+| One thread that writes and syncs | A kill during a slow sync would leave out all that was logged meanwhile |
+| Copy the seal every 100 ms | A kill and an orderly reboot would leave out up to 100 ms. A wake costs nothing while the node is idle |
+| Keep it beside the secrets | They move with the node, and may be in the same snapshot |
+
+A wrong guess: that a counterfoil can use the seal's test of run names. It misses the runs of an older release, and about 32 of those made a sound disk look old. Its test now allows for 100,000.
+
+**Tests.** `volumes_that_are_put_back_on_rebooted_hosts_refuse` on real nodes, and those of `storage`'s `counterfoil`. The tests of keepers now replace the host, or the counterfoil would answer for them. The simulator's hosts keep none, for the same reason.
+
+**Cost.** Two threads. After each batch the log takes a lock that is held for a copy of 16 bytes, and at most 200 times a second it wakes a thread. The host's disk gets at most ten syncs a second.
+
+## What is left
+
+The loss stays if the host's disk has no record past the snapshot. That takes hosts that are replaced or put back whole, or a snapshot from the last 100 ms before a power cut, as when a drive ignores syncs.
+
+1. A cut-off zone loses power at T, and starts on the same machines or on new ones.
+2. Its machines are copied at T, confirm a write, lose power, and are put back.
+
+No byte differs on any machine, so no wait can help. Refusing in both would stop every power cut, until an operator gave a word that nobody can check.
+The last 100 ms could be closed only by a second sync, on another disk, before every vote. The host's disk would then decide the p99, and its stall would stop the node.
