@@ -15,7 +15,17 @@
 **Cost.** A thread for each printed batch, and one more poll of each node at the end.
 The poll goes the way of the others. A status would need a connection to each node, which a consumer behind a balancer lacks.
 
-## What is left
+## Silent hosts that hold nothing
 
-A tester found that two silent hosts fail the command even if they were drained, or have long been replaced. The client cannot tell what they hold.
-A poll's `covers` is no answer, by reading: it is only for feeds, and a leader that has lost its quorum still gives it. A node would have to say that every group of its own has a quorum.
+The last fix caused this, and a tester found it: two silent hosts failed the command even if they had been drained, or replaced long ago.
+
+Silence is now only a reason to look. The command then lists the keyspace and asks each partition for its leader, which answers only with a quorum. It fails if one does not, or if the listing is not whole.
+
+| also weighed | why not |
+|---|---|
+| Leave out nodes that are draining | A drain may not have ended, and a replaced host is not draining |
+| Each node says that all of its own groups have a quorum | Nobody speaks for a group whose members are all silent, so three silent hosts would still fail it |
+
+**Test.** `a_worker_ends_as_idle_beside_silent_hosts_that_hold_nothing` stops four drained hosts of seven. The earlier tests still show the failure beside a partition that is down.
+
+**Cost.** Beside that many silent hosts, the end takes a listing and one question for each partition.

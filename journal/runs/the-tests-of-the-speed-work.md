@@ -23,7 +23,7 @@ Each of the 132 scripts that show a bug of `bf22d2d2` ran once, on an optimised 
 | [True vouches forked a returning host](../bugs/forks-after-true-words.md) | Mended in part |
 | `can-stop` allowed [two heirs of each other](../bugs/stops-that-were-not-safe.md), and [misjudged others](../bugs/heirs-that-were-misjudged.md) | Mended |
 | [A restored keyspace's names were forgotten](../bugs/a-backup-in-another-location.md) | Mended |
-| [`--until-idle` fails beside silent nodes that hold nothing](../bugs/how-a-consumer-command-ends.md#what-is-left), which a fix caused | Open |
+| [`--until-idle` fails beside silent nodes that hold nothing](../bugs/how-a-consumer-command-ends.md#silent-hosts-that-hold-nothing), which a fix caused | Mended since |
 
 A test, and not a tester, showed [a loss that another fix had caused](../bugs/followers-counted-under-another-keyspace.md). Its mend, `d7b46b52`, has had no tester.
 

@@ -71,6 +71,8 @@ pub struct Admin {
     pub(crate) on_unpinned: fn(&str, &str),
     time_checked: OnceCell<u64>,
     pub(crate) clock: Clock,
+    /// For how long a call is tried.
+    patience: Duration,
 }
 
 /// What the directory and the catalog say about a keyspace.
@@ -100,6 +102,7 @@ impl Admin {
         let fetched = Cell::new((1, MAX_PAGE_BYTES));
         let (progress, time_checked) = (Box::new(progress), OnceCell::new());
         Self {
+            patience: client.timeout(),
             client,
             pace,
             connections,
@@ -112,6 +115,11 @@ impl Admin {
             time_checked,
             clock: Clock::default(),
         }
+    }
+
+    /// Has it try each call for no longer than a failover takes.
+    pub fn in_a_hurry(self) -> Self {
+        Self { patience: self.patience.min(ATTEMPT), ..self }
     }
 
     /// Has it tell a partition's name and its site before it loads that without its pin, since no later run can know.
@@ -253,7 +261,7 @@ impl Admin {
         &self,
         call: impl AsyncFn(ClusterClient) -> Result<tonic::Response<T>, tonic::Status>,
     ) -> Result<T, Error> {
-        let deadline = Instant::now() + self.client.timeout();
+        let deadline = Instant::now() + self.patience;
         let mut node = self.node.get();
         loop {
             match self.attempt_at(node, &call).await {

@@ -12,7 +12,7 @@
 //! A `last_copy` may be later than a trail. `dealings` finishes the trades of what is rolled, and `partners` names those that stay cut.
 //! `schedule` keeps a series of backups, `lines` exports JSON lines, and `import` loads them. `sites` places what is loaded. `dropping` removes a keyspace.
 //! `erase` removes a partition, and notes that among the `erasures` that restores heed.
-//! `vanished` finds a partition that has no replica at all, and `forks` the replicas whose writes their partitions have lost.
+//! `vanished` finds a partition that has no replica at all, `unserved` one that has no leader, and `forks` the replicas whose writes their partitions have lost.
 //! Nodes keep no state for any of this, so every command can be stopped and run again.
 
 mod admin;
@@ -69,6 +69,7 @@ mod trail;
 mod transfers;
 mod unerased;
 mod unsaved;
+mod unserved;
 mod upkeep;
 mod vanished;
 mod whole;
@@ -102,5 +103,6 @@ pub use survey::{Loss, Survey, survey, survey_again};
 pub use take::take;
 pub use target::{Restored, Target};
 pub use trail::Trail;
+pub use unserved::find_unserved;
 pub use upkeep::Kept;
 pub use vanished::find_vanished;

@@ -99,14 +99,18 @@ fn with_no_zone_named_a_dead_one_counts_only_if_something_may_wait_there() {
 }
 
 #[test]
-#[should_panic(expected = "or too few do")]
-fn open_bug_a_worker_ends_as_idle_beside_drained_nodes_that_have_stopped() {
-    let file = TopologyFile::grid([1, 5, 1], |_, _| 0, edgeward_local::loopback_addresses());
+fn a_worker_ends_as_idle_beside_silent_hosts_that_hold_nothing() {
+    let file = TopologyFile::grid([1, 7, 1], |_, _| 0, edgeward_local::loopback_addresses());
     let cluster = TestCluster::create(TopologyFile { directory_partitions: 1, ..file }, &[]);
     cluster.start_and_wait();
-    run(&cluster, 0, "edgeward cluster drain n3 n4");
-    [3, 4].into_iter().for_each(|node| cluster.kill(NodeId(node)).unwrap());
+    run(&cluster, 0, "edgeward keyspace alter local --feed audit");
+    cluster.run("put local/ada gold 1 --site z0-s6");
+    run(&cluster, 0, "edgeward cluster drain n3 n4 n5 n6");
+    // They could be all of a group.
+    (3..7).for_each(|node| cluster.kill(NodeId(node)).unwrap());
     run(&cluster, 0, "edgeward timers local jobs --until-idle 1s");
+    assert!(run(&cluster, 0, "edgeward feed local audit --until-idle 3s").contains("ada"));
+    run(&cluster, 0, "edgeward feed local audit --zones z0 --until-idle 1s");
 }
 
 #[test]

@@ -4,20 +4,20 @@ use std::collections::BTreeSet;
 use std::io;
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
-use edgeward_backup::{Admin, Pace};
+use anyhow::{Result, bail};
+use edgeward_backup::{Admin, Pace, find_unserved};
 use edgeward_client::api::topology::Zone;
 use edgeward_client::api::{Keyspace, json};
 use edgeward_client::{BoxFuture, Client, Error};
 use tokio::sync::oneshot;
 
-use super::output::Output;
+use super::output::{Output, printable};
 
 pub(super) struct Printer {
     client: Client,
     keyspace: String,
-    /// Whether zones were named, so that it may not get what others lead in place of a dead one.
-    is_partial: bool,
+    /// If any were named, it may not get what others lead in place of a dead one.
+    zones: Vec<String>,
     silent_nodes: BoxFuture<'static, Vec<u32>>,
     until_idle: Duration,
     ctrl_c: BoxFuture<'static, io::Result<()>>,
@@ -33,7 +33,7 @@ impl Printer {
     ) -> Self {
         let (client, until_idle) = (client.clone(), until_idle.unwrap_or(Duration::MAX));
         let ctrl_c = Box::pin(tokio::signal::ctrl_c());
-        Self { client, keyspace, is_partial: !zones.is_empty(), silent_nodes, until_idle, ctrl_c }
+        Self { client, keyspace, zones: zones.into(), silent_nodes, until_idle, ctrl_c }
     }
 
     /// Gives how many there were once all are printed, or `None` if the command should end.
@@ -46,7 +46,7 @@ impl Printer {
                 // Only then does it mean that there is nothing.
                 self.client.until_served().await?;
                 let silent = self.silent_nodes.as_mut().await;
-                check_zones(&self.client, (&self.keyspace, self.is_partial), &silent).await?;
+                check_zones(&self.client, (&self.keyspace, &self.zones), &silent).await?;
                 return Ok(None);
             };
             let lines = Vec::from_iter(batch?.iter().map(|it| format!("{}\n", json::to_json(it))));
@@ -60,10 +60,10 @@ impl Printer {
     }
 }
 
-/// Fails if more is `silent` than the keyspace survives, in the zones where it may have partitions.
+/// Fails if a partition does not serve. They are asked only if more is `silent` than the keyspace survives.
 async fn check_zones(
     client: &Client,
-    (keyspace, is_partial): (&str, bool),
+    (keyspace, named): (&str, &[String]),
     silent: &[u32],
 ) -> Result<()> {
     if silent.is_empty() {
@@ -71,18 +71,22 @@ async fn check_zones(
     }
     let settings = client.keyspaces().await?.into_iter().find(|it| it.name == keyspace);
     let Keyspace { zones: allowed, f_d, f_z, .. } = settings.unwrap_or_default();
-    let admin = Admin::new(client.clone(), Pace::default(), |_, _| {});
+    let admin = Admin::new(client.clone(), Pace::default(), |_, _| {}).in_a_hurry();
     let (given_up, topology) = (admin.given_up_zones(keyspace).await?, client.topology());
     let zones = topology.zones.iter().filter(|it| has_failed(it, silent, f_d)).map(|it| &it.name);
     let zones =
         zones.filter(|it| (allowed.is_empty() || allowed.contains(it)) && !given_up.contains(it));
     let zones = Vec::from_iter(zones.map(String::as_str));
-    ensure!(
-        zones.len() <= if is_partial { 0 } else { f_z as usize },
-        "no node of zone {} answers, or too few do, so more may wait there",
-        zones.join(" or ")
-    );
-    Ok(())
+    if zones.len() <= if named.is_empty() { f_z as usize } else { 0 } {
+        return Ok(());
+    }
+    let why = match find_unserved(&admin, keyspace, named).await {
+        Ok(None) => return Ok(()),
+        Ok(Some(name)) => format!("{keyspace}/{} does not serve", printable(&name)),
+        Err(error) => error.to_string(),
+    };
+    let zones = zones.join(" or ");
+    bail!("no node of zone {zones} answers, or too few do, so more may wait there: {why}")
 }
 
 /// Whether the `silent` nodes may be all of the zone, or most of some group in it.
