@@ -29,15 +29,27 @@ fn check_holds(disk: &Disk, round: u32) {
     assert_eq!(disk.recovered.reader.get(Table::Pages, &KEY), Ok(Some(round.to_string().into())));
 }
 
+#[derive(Clone, Copy, PartialEq)]
+enum Age {
+    Fresh,
+    Compacted,
+}
+
 /// A disk in one of whose tables a byte has gone bad since it was opened.
-fn rotting(home: &Path) -> Disk {
+fn rotting(home: &Path, age: Age) -> Disk {
     let mut disk = open(home);
+    flush(&mut disk, 0).unwrap();
     let change = |key: u32| {
         let value = if key == 300 { MARK.to_vec() } else { vec![7; 100] };
         (Table::Pages, key.to_be_bytes().to_vec(), Some(value.into()))
     };
     let changes = (0..1000).map(change).collect();
     disk.saver.save(Save { id: 0, changes, covers: Some(Lsn(0)) }).unwrap();
+    if age == Age::Compacted {
+        let (done, purged) = std::sync::mpsc::channel();
+        disk.saver.purge(done);
+        purged.recv().unwrap();
+    }
     let find = |file| {
         Some((fs::read(&file).ok()?.windows(MARK.len()).position(|it| it == MARK)? as u64, file))
     };
@@ -64,7 +76,7 @@ fn flush_on(home: &Path, mut disk: Disk) -> (Disk, u32, Result<(), Error>) {
 
 /// Leaves as many runs as there can be, and returns the last round that was confirmed.
 fn pile_up(home: &Path) -> u32 {
-    let disk = rotting(home);
+    let disk = rotting(home, Age::Fresh);
     lose_parity(home);
     let (_, confirmed, ending) = flush_on(home, disk);
     assert!(matches!(&ending, Err(Error::Io(why)) if why.contains("no more saves")), "{ending:?}");
@@ -74,7 +86,7 @@ fn pile_up(home: &Path) -> u32 {
 #[test]
 fn a_byte_that_rots_while_the_disk_is_open_is_mended_before_runs_pile_up() {
     let home = TempDir::new().unwrap();
-    let (disk, confirmed, ending) = flush_on(home.path(), rotting(home.path()));
+    let (disk, confirmed, ending) = flush_on(home.path(), rotting(home.path(), Age::Fresh));
     assert_eq!((ending, disk.saver.check()), (Ok(()), Ok(None)));
     check_holds(&disk, confirmed);
     let mended = disk.recovered.reader.get(Table::Pages, &300u32.to_be_bytes());
@@ -110,14 +122,33 @@ fn a_manifest_that_an_earlier_release_overflowed_gives_way_to_its_copy() {
     check_holds(&disk, confirmed);
 }
 
+#[test]
+fn an_engine_whose_table_cannot_be_mended_goes_on_saving() {
+    let home = TempDir::new().unwrap();
+    let mut disk = rotting(home.path(), Age::Compacted);
+    lose_parity(home.path());
+    let deleted = 900u32.to_be_bytes();
+    let changes = vec![(Table::Pages, deleted.to_vec(), None)];
+    disk.saver.save(Save { id: 0, changes, covers: Some(Lsn(0)) }).unwrap();
+    let (disk, confirmed, ending) = flush_on(home.path(), disk);
+    assert_eq!(ending, Ok(()));
+    check_holds(&disk, confirmed);
+    drop(disk);
+    let disk = open(home.path());
+    check_holds(&disk, confirmed);
+    let get = |key: u32| disk.recovered.reader.get(Table::Pages, &key.to_be_bytes());
+    assert_eq!([get(900), get(901)], [Ok(None), Ok(Some(vec![7; 100].into()))]);
+    assert!(matches!(get(300), Err(Error::Damaged(_))));
+}
+
 mod known_issues {
     use super::*;
 
     #[test]
     #[should_panic(expected = "no more saves")]
-    fn an_engine_whose_table_cannot_be_mended_goes_on_saving() {
+    fn an_engine_whose_fresh_table_cannot_be_mended_goes_on_saving() {
         let home = TempDir::new().unwrap();
-        let disk = rotting(home.path());
+        let disk = rotting(home.path(), Age::Fresh);
         lose_parity(home.path());
         flush_on(home.path(), disk).2.unwrap();
     }
