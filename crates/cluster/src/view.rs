@@ -54,12 +54,23 @@ struct Identity {
 /// Whose data would take room on a disk. A node is low sooner for each than for the next.
 #[derive(Clone, Copy)]
 pub enum RoomFor {
-    /// What players add to a large partition.
-    PlayersLarge,
-    /// What players add to a small one.
-    Players,
+    /// What players add to a partition, which then has so many bytes.
+    Players(u64),
     /// What servers add.
     Servers,
+}
+
+/// The size to which players may grow a partition. From `ample_mb` down to half of that, where they are
+/// refused altogether, it falls evenly in six halvings. So it takes ever more partitions to use what is left.
+fn players_limit(free_mb: u32, ample_mb: u32) -> u64 {
+    const SMALL_PARTITION_BYTES: u64 = 32 << 10;
+    const HALVINGS: u64 = 6;
+    // A node that has told nothing has zero.
+    if !(1..ample_mb).contains(&free_mb) {
+        return u64::MAX;
+    }
+    let steps = 2 * (HALVINGS + 1) * u64::from(ample_mb - free_mb) / u64::from(ample_mb);
+    SMALL_PARTITION_BYTES >> steps.min(HALVINGS)
 }
 
 impl<'a> View<'a> {
@@ -216,11 +227,10 @@ impl<'a> View<'a> {
             let load = self.load(member.node);
             match whom {
                 RoomFor::Servers => load.is_low_on_room,
-                RoomFor::Players => load.is_tight_on_room,
-                // A node that has told nothing has zero.
-                RoomFor::PlayersLarge => {
+                RoomFor::Players(bytes) => {
                     load.is_tight_on_room
-                        || (1..self.settings().placement.ample_room_mb).contains(&load.free_mb)
+                        || bytes
+                            > players_limit(load.free_mb, self.settings().placement.ample_room_mb)
                 }
             }
         };

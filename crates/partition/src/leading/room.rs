@@ -1,6 +1,6 @@
 //! Which writes a leader takes as its members' disks fill.
 //!
-//! **The room is refused first to whoever could use it up.** Players' large partitions stop growing, then all
+//! **The room is refused first to whoever could use it up.** Players' large partitions stop growing, then ever smaller ones, then all
 //! that players write, and then all that anybody writes. A write that leaves only a small result is always taken.
 //! So is a repeat, which adds nothing.
 
@@ -13,10 +13,6 @@ use crate::core::Core;
 use crate::effect::RequestKey;
 use crate::env::Env;
 use crate::residency;
-
-/// All the names that a player can get in one zone come to 345 MiB at this size, which is less than the
-/// usual room between the first two refusals.
-const SMALL_PARTITION_BYTES: u64 = 32 << 10;
 
 /// What to do with a write.
 pub(super) enum Verdict {
@@ -42,12 +38,15 @@ pub(super) fn judge(
     } else if !load_pages((id, body), core, env) || !core.is_current() {
         return Verdict::Wait;
     }
-    let takes_small = request.player.is_some()
-        && env.view().has_room_to_grow(core.leader().configuration(), RoomFor::Players);
+    let Some(weight) = core.with_state(env, |state, _| Ok(state.weight())) else {
+        return Verdict::Wait;
+    };
+    let whom = RoomFor::Players(weight + (pending_bytes + body.size()) as u64);
+    let is_small = request.player.is_some()
+        && env.view().has_room_to_grow(core.leader().configuration(), whom);
     let verdict = core.with_state(env, |state, pages| {
         let fits = if body.may_add_data() {
-            let bytes = state.weight() + (pending_bytes + body.size()) as u64;
-            takes_small && bytes <= SMALL_PARTITION_BYTES
+            is_small
         } else {
             state.size_of(&body.keys_read()) <= FREE_READ_BYTES
         };
@@ -73,7 +72,7 @@ pub(super) fn load(key: RequestKey, core: &mut Core, env: &mut Env) -> bool {
 
 #[inline]
 fn surely_fits(request: &Request, (id, body): (RequestId, &Body), core: &Core, env: &Env) -> bool {
-    let whom = if request.player.is_some() { RoomFor::PlayersLarge } else { RoomFor::Servers };
+    let whom = if request.player.is_some() { RoomFor::Players(u64::MAX) } else { RoomFor::Servers };
     env.view().has_room_to_grow(core.leader().configuration(), whom)
         || core.descriptor().keyspace == SYSTEM_KEYSPACE
         || !body.may_add_data()

@@ -154,8 +154,8 @@ fn a_player_who_fills_the_disks_is_refused_before_the_other_players() -> Result<
 fn on_disks_that_are_filling_only_small_partitions_take_more_from_players() -> Result<(), Violation>
 {
     let mut plan = Plan::calm([2, 3, 1], &[Tolerance::LOCAL]);
-    // The disks have less room than this, but enough for players.
-    plan.settings.placement.ample_room_mb = 2048;
+    // The disks have just less room than this.
+    plan.settings.placement.ample_room_mb = 1025;
     let (cluster, eve) = (&mut Cluster::start(plan)?, Some("eve"));
     cluster.settle()?;
     let names = names(cluster, 3);
@@ -218,27 +218,22 @@ fn moves_give_no_node_more_replicas_than_fit_in_memory() -> Result<(), Violation
     Ok(())
 }
 
-mod known_issues {
-    use super::*;
-
-    /// With a reserve of 1 MiB, the disks have 1 MiB left for players.
-    #[test]
-    #[should_panic(expected = "she has stored two bytes: NoRoom")]
-    fn a_crowd_with_small_partitions_leaves_room_for_a_modest_player() {
-        let cluster = &mut start().unwrap();
-        let (names, mut stored) = (names(cluster, 61), 0);
-        put(cluster, Some("ada"), 0, &names[0]).unwrap().expect("there is room");
-        cluster.inflict(Harm::Filling.on(cluster.all()));
-        cluster.wait(5000).unwrap();
-        for (name, who) in names[1..].iter().zip(["a", "b", "c", "d"].into_iter().cycle()) {
-            if write(cluster, Some(who), 0, name, &hoard("k", 20_000)).unwrap().is_ok() {
-                stored += 20_000;
-            }
+/// With a reserve of 1 MiB, the disks have 1 MiB left for players.
+#[test]
+fn a_crowd_with_small_partitions_leaves_room_for_a_modest_player() {
+    let cluster = &mut start().unwrap();
+    let (names, mut stored) = (names(cluster, 61), 0);
+    put(cluster, Some("ada"), 0, &names[0]).unwrap().expect("there is room");
+    cluster.inflict(Harm::Filling.on(cluster.all()));
+    cluster.wait(5000).unwrap();
+    for (name, who) in names[1..].iter().zip(["a", "b", "c", "d"].into_iter().cycle()) {
+        if write(cluster, Some(who), 0, name, &hoard("k", 20_000)).unwrap().is_ok() {
+            stored += 20_000;
         }
-        if stored > 1 << 20 {
-            cluster.inflict(Harm::NearReserve.on(cluster.all()));
-        }
-        cluster.wait(5000).unwrap();
-        put(cluster, Some("ada"), 0, &names[0]).unwrap().expect("she has stored two bytes");
     }
+    if stored > 1 << 20 {
+        cluster.inflict(Harm::NearReserve.on(cluster.all()));
+    }
+    cluster.wait(5000).unwrap();
+    put(cluster, Some("ada"), 0, &names[0]).unwrap().expect("she has stored two bytes");
 }
