@@ -33,6 +33,12 @@ const READ_BYTES: usize = 32 << 10;
 const UNSENT_BYTES: usize = 16 << 10;
 /// The first byte of a TLS handshake, which begins no HTTP request.
 const TLS_HANDSHAKE: u8 = 0x16;
+/// A TLS record's header, which ends with its length.
+const RECORD_HEADER_BYTES: usize = 5;
+/// A hello with a ticket and post-quantum keys takes about half of this, in two packets.
+const HELLO_BYTES: usize = 4 << 10;
+/// How long the second may come after the first.
+const HELLO_GAP: Duration = Duration::from_millis(20);
 
 static WARNINGS: Throttle = Throttle::new();
 
@@ -65,6 +71,7 @@ impl Clients {
         if !matches!(stream.peek(&mut first).await, Ok(1)) {
             return;
         }
+        let rank = self.lobby.rank(&waiting, &peek_hello(&stream).await);
         let is_local = waiting.remote().ip().to_canonical().is_loopback();
         let is_plain = self.loopback_plaintext && is_local && first != [TLS_HANDSHAKE];
         let (clients, home) = (self.clone(), Home::at_the_doors_of(self.inside.clone()));
@@ -75,7 +82,7 @@ impl Clients {
                 Err(error) => clients.note_refusal(remote, &error),
             }
         };
-        self.lobby.admit(&waiting, serve).await;
+        self.lobby.admit(&waiting, rank, serve).await;
     }
 
     /// Shakes hands, and gives what serves the connection from then on.
@@ -104,7 +111,7 @@ impl Clients {
         let stream = tokio::io::join(ReadAhead::new(READ_BYTES, input), output);
         let start = LazyConfigAcceptor::new(Acceptor::default(), stream).await?;
         let config = tls.current().for_client_port(&start.client_hello());
-        let mut stream = Box::new(start.into_stream(config).await?);
+        let mut stream = Box::new(permit.marking(start.into_stream(config)).await?);
         let session = stream.get_mut().1;
         if session.alpn_protocol().is_none_or(|it| it == b"http/1.1") {
             session.set_buffer_limit(Some(UNSENT_BYTES));
@@ -131,5 +138,25 @@ impl Clients {
                 tracing::warn!(%remote, %error, "refused a client's connection");
             }
         }
+    }
+}
+
+/// What has come of the client's first message, which stays unread.
+async fn peek_hello(stream: &TcpStream) -> Vec<u8> {
+    let peek = async || {
+        let mut hello = vec![0; HELLO_BYTES];
+        let bytes = stream.peek(&mut hello).await.unwrap_or(0);
+        hello[..bytes].to_vec()
+    };
+    let hello = peek().await;
+    match hello.split_first_chunk::<RECORD_HEADER_BYTES>() {
+        Some((&[TLS_HANDSHAKE, _, _, high, low], body))
+            if body.len() < u16::from_be_bytes([high, low]).into() =>
+        {
+            drop(hello);
+            tokio::time::sleep(HELLO_GAP).await;
+            peek().await
+        }
+        _ => hello,
     }
 }

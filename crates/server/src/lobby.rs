@@ -8,19 +8,21 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use prometheus_client::metrics::gauge::Gauge;
-use tokio::sync::Mutex;
 
 use crate::NodeHandle;
-use crate::unauthenticated::{Limits, Permit, Pool};
+use crate::line::{Line, Rank};
+use crate::unauthenticated::{Limits, Permit, Pool, address};
 
 /// A connection that waits takes about this many times less memory than one in a handshake may.
 const WAITING_PER_HANDSHAKE: usize = 32;
+/// So many connections may wait at one address before it counts as crowded. A server opens a few at once.
+const FEW: usize = 8;
 
 #[derive(Clone)]
 pub(crate) struct Lobby {
     waiting: Pool,
     handshakes: Pool,
-    line: Arc<Mutex<()>>,
+    line: Arc<Line>,
     authenticated: Gauge,
 }
 
@@ -52,15 +54,33 @@ impl Lobby {
         self.waiting.spawn(remote, wait);
     }
 
+    /// Where a connection that began with these bytes stands in the line.
+    pub(crate) fn rank(&self, waiting: &Permit, hello: &[u8]) -> Rank {
+        let (regulars, remote) = (self.handshakes.regulars(), waiting.remote());
+        if regulars.take_mark(hello) {
+            Rank::Returning
+        } else if self.waiting.count_at(remote) + self.handshakes.count_at(remote) > FEW {
+            Rank::Crowded
+        } else if regulars.knows(address(remote)) {
+            Rank::KnownAddress
+        } else {
+            Rank::Modest
+        }
+    }
+
     /// Waits for the connection's turn, and serves it as [`Pool::spawn`] does.
-    pub(crate) async fn admit<F>(&self, waiting: &Permit, serve: impl FnOnce(Permit) -> F)
-    where
+    pub(crate) async fn admit<F>(
+        &self,
+        waiting: &Permit,
+        rank: Rank,
+        serve: impl FnOnce(Permit) -> F,
+    ) where
         F: Future<Output = ()> + Send + 'static,
     {
         let remote = waiting.remote();
         let front = match self.handshakes.is_hogged_against(remote) {
             true => None,
-            false => Some(self.line.lock().await),
+            false => Some(self.line.front(rank).await),
         };
         if front.is_some() {
             self.handshakes.vacancy().await;
@@ -78,9 +98,11 @@ mod tests {
 
     use edgeward_node::Catalog;
     use edgeward_topology::{NodeId, Topology, TopologyFile};
+    use rustls::server::ProducesTickets;
     use tokio::time::sleep;
 
     use super::*;
+    use crate::regulars::MarkedTickets;
 
     const NEVER: u64 = 1 << 30;
 
@@ -95,15 +117,49 @@ mod tests {
     fn connect(lobby: &Lobby, hosts: impl Iterator<Item = u8>, millis: u64) -> Arc<AtomicUsize> {
         let ended = Arc::new(AtomicUsize::new(0));
         for host in hosts {
-            let (own, ended) = (lobby.clone(), ended.clone());
-            let shake_hands = async move |_| {
+            let ended = ended.clone();
+            let shake_hands = async move |permit: Permit| {
                 sleep(Duration::from_millis(millis)).await;
+                permit.release_for_token();
                 ended.fetch_add(1, Relaxed);
             };
-            let wait = async move |waiting| own.admit(&waiting, shake_hands).await;
-            lobby.enter(([10, 0, 0, host], 1).into(), 120, wait);
+            dial(lobby, (host, Vec::new()), shake_hands);
         }
         ended
+    }
+
+    fn dial<F: Future<Output = ()> + Send + 'static>(
+        lobby: &Lobby,
+        (host, hello): (u8, Vec<u8>),
+        shake_hands: impl FnOnce(Permit) -> F + Send + 'static,
+    ) {
+        let own = lobby.clone();
+        let wait =
+            async move |waiting| own.admit(&waiting, own.rank(&waiting, &hello), shake_hands).await;
+        lobby.enter(([10, 0, 0, host], 1).into(), 120, wait);
+    }
+
+    /// Stalls three times as many handshakes as the lobby can give their time, from so many hosts in turn.
+    async fn flood(lobby: &Lobby, hosts: u8) {
+        let lobby = lobby.clone();
+        tokio::spawn(async move {
+            for host in (0..hosts).cycle() {
+                connect(&lobby, host..=host, NEVER);
+                sleep(Duration::from_millis(125)).await;
+            }
+        });
+        sleep(Duration::from_secs(20)).await;
+    }
+
+    /// The ticket that a client of host 0 is given, unless it does not get in within an SDK's patience.
+    async fn visit(lobby: &Lobby, hello: &[u8], has_token: bool) -> Option<Vec<u8>> {
+        let (give, given) = tokio::sync::oneshot::channel();
+        dial(lobby, (0, hello.to_vec()), async move |permit: Permit| {
+            let tickets = MarkedTickets(rustls::crypto::ring::Ticketer::new().unwrap());
+            give.send(permit.marking(async { tickets.encrypt(b"session").unwrap() }).await).ok();
+            has_token.then(|| permit.release_for_token());
+        });
+        tokio::time::timeout(Duration::from_secs(5), given).await.ok()?.ok()
     }
 
     async fn after(millis: u64, ended: &AtomicUsize) -> usize {
@@ -134,5 +190,44 @@ mod tests {
         let one = lobby();
         after(1, &connect(&one, [0; 100].into_iter(), NEVER)).await;
         assert_eq!(after(20, &connect(&one, 99..100, 10)).await, 1);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_lasting_flood_keeps_out_neither_another_address_nor_one_that_has_shown_a_token() {
+        for (hosts, has_been_in) in [(4, false), (200, true)] {
+            let lobby = lobby();
+            after(20, &connect(&lobby, (255..=255).filter(|_| has_been_in), 10)).await;
+            flood(&lobby, hosts).await;
+            for _ in 0..10 {
+                assert_eq!(after(3210, &connect(&lobby, 255..=255, 10)).await, 1);
+            }
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_client_that_returns_gets_past_a_flood_at_its_own_address() {
+        let lobby = lobby();
+        let strangers = visit(&lobby, &[], false).await.unwrap();
+        let mut ticket = visit(&lobby, &[], true).await.unwrap();
+        flood(&lobby, 1).await;
+        for _ in 0..10 {
+            let used = ticket.clone();
+            ticket = visit(&lobby, &[b"hello", &used[..]].concat(), true).await.unwrap();
+            assert!(
+                ![&used, &strangers].iter().any(|it| lobby.handshakes.regulars().take_mark(it))
+            );
+            sleep(Duration::from_millis(777)).await;
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_stranger_at_the_address_of_a_flood_gets_in_if_it_keeps_trying() {
+        let (lobby, mut entries) = (lobby(), 0);
+        flood(&lobby, 1).await;
+        for _ in 0..40 {
+            entries += usize::from(visit(&lobby, &[], true).await.is_some());
+            sleep(Duration::from_millis(777)).await;
+        }
+        assert!(entries >= 8, "{entries}");
     }
 }

@@ -19,6 +19,7 @@ use tokio::sync::watch;
 use crate::certificates::{blame, certificates, has_name, provider, x25519_provider};
 use crate::peer_dates::{Calendar, Dated};
 use crate::public_certificate::{PublicCertificate, Resolver};
+use crate::regulars::MarkedTickets;
 use crate::secrets::{node_name, read};
 use crate::successors::Successors;
 use crate::terms::{Term, Terms};
@@ -279,7 +280,7 @@ fn for_clients(
     config.alpn_protocols = vec![b"h2".into(), b"http/1.1".into()];
     config.ignore_client_order = true;
     // A client keeps its own session, so any number resume. The keys end with the node's identity.
-    config.ticketer = rustls::crypto::ring::Ticketer::new()?;
+    config.ticketer = Arc::new(MarkedTickets(rustls::crypto::ring::Ticketer::new()?));
     config.send_tls13_tickets = 1;
     config.max_fragment_size = Some(CLIENT_RECORD_BYTES);
     Ok(config.into())

@@ -19,11 +19,14 @@ use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
 use crate::NodeHandle;
 use crate::listener::{Counted, Throttle};
+use crate::regulars::Regulars;
 
 /// How long an overdue connection has to finish a response, such as a scrape, before it is cut.
 const CLOSING_TIME: Duration = Duration::from_secs(1);
 /// The SDKs give up on a stream that has not opened after this long.
 const HANDSHAKE_TIME: Duration = Duration::from_secs(3);
+/// For each connection that it has room for, a pool remembers so many marks of regulars, or up to twice that.
+const MARKS_PER_CONNECTION: usize = 24;
 
 /// How many unauthenticated connections one port keeps, and for how long.
 #[derive(Clone, Copy, Debug)]
@@ -58,6 +61,7 @@ pub struct Pool {
     limits: Limits,
     members: Arc<Mutex<Members>>,
     departures: Arc<Notify>,
+    regulars: Arc<Regulars>,
     connections: Gauge,
     evictions: Counter,
 }
@@ -99,7 +103,9 @@ impl Pool {
         assert!((1..=limits.capacity).contains(&limits.per_address));
         let connections = handle.metrics().unauthenticated_connections.clone();
         let evictions = handle.metrics().unauthenticated_evictions.clone();
-        Self { limits, members: Arc::default(), departures: Arc::default(), connections, evictions }
+        let (members, departures) = Default::default();
+        let regulars = Arc::new(Regulars::new(MARKS_PER_CONNECTION * limits.capacity));
+        Self { limits, members, departures, regulars, connections, evictions }
     }
 
     /// Serves a connection that has just been accepted, in a task of its own. The future must own
@@ -155,10 +161,19 @@ impl Pool {
         }
     }
 
+    /// Those who have left the pool with a token.
+    pub(crate) fn regulars(&self) -> &Regulars {
+        &self.regulars
+    }
+
+    /// How many of its connections share this one's address.
+    pub(crate) fn count_at(&self, remote: SocketAddr) -> usize {
+        self.members().by_address.get(&address(remote)).map_or(0, BTreeSet::len)
+    }
+
     /// Whether one address has over half of the pool, and this one is within its limit.
     pub(crate) fn is_hogged_against(&self, remote: SocketAddr) -> bool {
-        let members = self.members();
-        let own = members.by_address.get(&address(remote)).map_or(0, BTreeSet::len);
+        let (own, members) = (self.count_at(remote), self.members());
         own < self.limits.per_address
             && members.ranking.last().is_some_and(|(most, ..)| 2 * most > self.limits.capacity)
     }
@@ -193,6 +208,17 @@ impl Pool {
 impl Permit {
     pub(crate) fn remote(&self) -> SocketAddr {
         self.remote
+    }
+
+    /// Runs its TLS handshake, whose tickets will tell that it has shown a token, if it does.
+    pub(crate) async fn marking<T>(&self, handshake: impl Future<Output = T>) -> T {
+        self.pool.regulars.marking(self.id, handshake).await
+    }
+
+    /// Like [`Self::release`], and the client will wait less when it returns.
+    pub(crate) fn release_for_token(&self) {
+        self.pool.regulars.note_token(self.id, address(self.remote));
+        self.release();
     }
 
     /// Takes the connection out of the pool, once it has authenticated. No deadline applies then.
@@ -264,7 +290,7 @@ impl Members {
 }
 
 /// One IPv6 host usually has a whole /64, so that counts as one address.
-fn address(remote: SocketAddr) -> IpAddr {
+pub(crate) fn address(remote: SocketAddr) -> IpAddr {
     match remote.ip().to_canonical() {
         IpAddr::V6(ip) => Ipv6Addr::from_bits(ip.to_bits() >> 64 << 64).into(),
         ip @ IpAddr::V4(_) => ip,
