@@ -45,6 +45,7 @@ How each bug showed, what caused it, the fix, its test and its cost. [The design
 - [A seal lagged behind a paid debt](a-seal-that-lagged.md)
 - [Errors that were taken for damage](errors-taken-for-damage.md): a full disk or a failed read cost a whole zone its disks.
 - [One bad byte](one-bad-byte.md): damage now costs one replica, and a disk is kept while a group needs it.
+- [An engine with a damaged table stopped saving](an-engine-that-stopped-saving.md)
 - [One bad row cost a disk that was needed](rows-stored-twice.md): rows are stored twice.
 - [A bad sector ended every run](unreadable-sectors.md), and a short read passed for damage.
 - [One bad sector outside the pages cost the disk](one-bad-sector.md): the log and the label are stored twice, and the engine has parity.
@@ -219,6 +220,10 @@ Tokens that had ended, and clients that could stop a node.
 - [Clients went on asking a removed node](a-removed-seed.md): and what a cut-off zone cannot know.
 - [The C# SDK ignored a certificate's key usage](csharp-key-usage.md)
 - [A new disk believed any peer about the catalog](a-new-disks-catalog.md): and why a waiting write is not withdrawn when its token ends.
+- [A flood of stalled handshakes kept everybody out](a-flood-that-kept-everybody-out.md)
+- [Small partitions filled the room that all players share](a-crowd-of-small-partitions.md)
+- [Connections that read were closed for others' replies](closed-for-others-replies.md)
+- [A short timeout made a player's reads free](a-timeout-that-made-reads-free.md)
 
 ## Recovery
 

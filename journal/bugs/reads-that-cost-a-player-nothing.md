@@ -12,4 +12,4 @@ Charging in advance by `limit` would have missed one large value, and overcharge
 
 **Test.** `player::tests`, `players::a_player_that_hangs_up_pays_for_what_was_read`, and `a_read_of_a_version_that_does_not_exist_buys_no_renewal` in `nearby`.
 
-**Cost.** A task for each of a player's unary reads. By reading, one form is left: a forwarded read whose timeout ends between the leader's answer and its arrival is charged as one request.
+**Cost.** A task for each of a player's unary reads. A form that was left is [mended too](a-timeout-that-made-reads-free.md).

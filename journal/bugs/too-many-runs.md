@@ -15,4 +15,4 @@ We read every narrowing cast of `lsm-tree` 3.1.14. The others are the number of 
 
 **Cost.** A failing disk that is still needed restarts its node's run once.
 
-**What is left.** A table that parity cannot mend stops its node after 255 flushes, if a group needs the disk for that long. The disk opens, but takes no saves. Merging only the newer runs would avoid that, but the library keeps private the types that a compaction strategy must name.
+**What was left** is [mostly mended](an-engine-that-stopped-saving.md).

@@ -63,6 +63,8 @@ struct Account {
     served: Bucket,
     /// Apart, since other people's writes decide what a watch costs.
     watched: Bucket,
+    /// For steps that timed out in haste. It holds up only others of their kind.
+    hasty: Bucket,
     intake: Bucket,
     names: Bucket,
     open: [Arc<Semaphore>; 3],
@@ -101,15 +103,15 @@ impl Allowances {
         let mut table = self.0.lock().expect("no holder panics");
         if table.accounts.len() >= table.sweep_at {
             table.accounts.retain(|_, it| {
-                let buckets = [&it.served, &it.watched, &it.intake, &it.names];
+                let buckets = [&it.served, &it.watched, &it.hasty, &it.intake, &it.names];
                 Arc::strong_count(it) > 1 || buckets.iter().any(|bucket| bucket.owes(now_us))
             });
             table.sweep_at = MIN_SWEEP.max(2 * table.accounts.len());
         }
         let account = table.accounts.entry((key_id.into(), subject.into())).or_insert_with(|| {
             let open = Resource::ALL.map(|it| Arc::new(Semaphore::new(it.limit().0)));
-            let (served, watched, intake, names, buffered_bytes) = Default::default();
-            Arc::new(Account { served, watched, intake, names, open, buffered_bytes })
+            let (served, watched, hasty, intake, names, buffered_bytes) = Default::default();
+            Arc::new(Account { served, watched, hasty, intake, names, open, buffered_bytes })
         });
         Allowance { account: account.clone(), rate: rate.into(), spending: Arc::default() }
     }
@@ -139,6 +141,14 @@ impl Allowance {
     pub(super) fn charge_push(&self, bytes: usize, now_us: u64) -> bool {
         self.account.watched.charge(bytes, self.rate, now_us);
         self.account.watched.wait_us(now_us) == 0
+    }
+
+    pub(super) fn check_hasty_step(&self, now_us: u64) -> Result<(), Error> {
+        self.refuse_for(self.account.hasty.wait_us(now_us))
+    }
+
+    pub(super) fn charge_hasty_step(&self, bytes: usize, now_us: u64) {
+        self.account.hasty.charge(bytes, self.rate, now_us);
     }
 
     /// Charges for the lifetime of a name that is to be issued, or refuses it at no charge.

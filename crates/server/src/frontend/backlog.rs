@@ -4,6 +4,9 @@
 //! in the queue, and clients that never read would keep the pool full for everybody else. So a
 //! reply is always queued, and when all together are too many, the connection with the most is
 //! closed, as a switch drops from its longest queue.
+//!
+//! **The fullest class pays.** Players' connections and the others are classes, and so are those of each
+//! whose bytes have waited long. So many small backlogs that nobody reads cannot single out a burst.
 
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicUsize};
@@ -12,6 +15,9 @@ use std::sync::{Arc, Mutex, MutexGuard, Weak};
 use edgeward_link::now_us;
 use slab::Slab;
 use tokio::sync::Notify;
+
+/// A client that reads has taken its bytes by this age.
+const UNREAD_AFTER_MS: u64 = 1000;
 
 /// One kind of backlog, of all of a node's connections.
 pub(super) struct Backlogs {
@@ -41,6 +47,7 @@ struct Held {
     /// The sum over all bytes of when their charge began.
     since_ms: u128,
     is_closed: bool,
+    is_players: bool,
 }
 
 /// Part of a backlog, until it is dropped. A change touches shared counters, so make one a batch.
@@ -70,21 +77,27 @@ impl Backlogs {
         let all: Vec<_> = self.each().iter().filter_map(|(_, it)| it.upgrade()).collect();
         let now_ms = now_us() / 1000;
         let weigh = |backlog: &Backlog| {
-            let Held { bytes, since_ms, .. } = *backlog.held();
+            let Held { bytes, since_ms, is_players, .. } = *backlog.held();
             let age_ms = now_ms.saturating_sub(since_ms.checked_div(bytes as u128)? as u64);
-            Some((bytes as u64 * (1 + age_ms.min(self.oldest_ms)), bytes))
+            let is_unread = self.oldest_ms == 0 && age_ms >= UNREAD_AFTER_MS;
+            let class = 2 * usize::from(is_players) + usize::from(is_unread);
+            Some((bytes as u64 * (1 + age_ms.min(self.oldest_ms)), bytes, class))
         };
         // What the evicted hold is about to be freed, and nobody else must pay for it.
         let staying = all.iter().filter(|it| !it.is_evicted());
         let mut staying: Vec<_> = staying.filter_map(|it| Some((weigh(it)?, it))).collect();
         staying.sort_unstable_by_key(|(weight, _)| *weight);
-        let mut kept_bytes = 0;
-        for ((_, bytes), backlog) in staying {
-            kept_bytes += bytes;
-            if kept_bytes > self.capacity_bytes {
-                backlog.evict(&backlog.held());
-                backlog.eviction.notify_one();
-            }
+        let mut classes: [(usize, Vec<_>); 4] = Default::default();
+        for ((_, bytes, class), backlog) in staying {
+            classes[class].0 += bytes;
+            classes[class].1.push((bytes, backlog));
+        }
+        while classes.iter().map(|it| it.0).sum::<usize>() > self.capacity_bytes {
+            let fullest = classes.iter_mut().max_by_key(|it| it.0).expect("there are four");
+            let (bytes, backlog) = fullest.1.pop().expect("it has bytes");
+            fullest.0 -= bytes;
+            backlog.evict(&backlog.held());
+            backlog.eviction.notify_one();
         }
     }
 }
@@ -99,10 +112,17 @@ impl Backlog {
     }
 
     pub(super) fn charge(self: &Arc<Self>, bytes: usize) -> Charge {
-        let since_ms = if self.all.oldest_ms == 0 { 0 } else { now_us() / 1000 };
+        self.charge_since(bytes, now_us() / 1000)
+    }
+
+    fn charge_since(self: &Arc<Self>, bytes: usize, since_ms: u64) -> Charge {
         let mut charge = Charge { backlog: self.clone(), bytes: 0, since_ms };
         charge.add(bytes);
         charge
+    }
+
+    pub(super) fn set_players(&self, is_players: bool) {
+        self.held().is_players = is_players;
     }
 
     pub(super) fn bytes(&self) -> usize {
@@ -171,6 +191,14 @@ impl Charge {
         }
     }
 
+    /// Like [`Self::add`] for a charge that is used again and again. It is as old as it has been above zero.
+    pub(super) fn refill(&mut self, bytes: usize) {
+        if self.bytes == 0 && bytes > 0 {
+            self.since_ms = now_us() / 1000;
+        }
+        self.add(bytes);
+    }
+
     pub(super) fn bytes(&self) -> usize {
         self.bytes
     }
@@ -216,5 +244,24 @@ mod tests {
 
         drop((held, modest.split_off(5), modest, backlogs));
         assert_eq!((all.bytes.load(Relaxed), all.each().len()), (0, 0));
+    }
+
+    #[test]
+    fn a_thousand_small_backlogs_cost_neither_a_burst_nor_a_slow_server_its_connection() {
+        // So that there is a moment before the clock began.
+        std::thread::sleep(std::time::Duration::from_micros(
+            (1000 * UNREAD_AFTER_MS).saturating_sub(now_us()),
+        ));
+        for (is_players, since_ms) in [(true, u64::MAX), (false, 0)] {
+            let all = Arc::new(Backlogs::new(256 << 20));
+            let charge = |is_players, bytes, since_ms| {
+                let backlog = Backlog::new(&all);
+                backlog.set_players(is_players);
+                backlog.charge_since(bytes, since_ms)
+            };
+            let crowd = Vec::from_iter((0..1024).map(|_| charge(true, 256 << 10, 0)));
+            assert!(!charge(is_players, 8 << 20, since_ms).backlog.is_evicted());
+            assert_eq!(crowd.iter().filter(|it| it.backlog.is_evicted()).count(), 32);
+        }
     }
 }

@@ -24,12 +24,12 @@ use super::connection::Connection;
 use super::denials::Denials;
 use super::issuing::{self, Terms};
 use super::keyspaces::{Keyspaces, check_id};
-use super::player::{self, Cost, Piece, Player};
+use super::player::{self, Cost, Haste, Piece, Player};
 use super::quota::{Pool, Room};
 use super::subscriptions::Subscriptions;
 use super::token::Token;
 use super::{feeds, request_ids, requests};
-use crate::handle::payload;
+use crate::handle::{RESPONSE_GRACE, payload};
 use crate::{NodeHandle, Trace};
 
 const STARTING_TIME: Duration = Duration::from_secs(3);
@@ -74,6 +74,7 @@ pub(super) struct Admitted {
     group: GroupId,
     /// For a watch, see [`Caller::arrival`].
     pub(super) arrival: Arrival,
+    pub(super) haste: Haste,
 }
 
 impl Caller {
@@ -232,7 +233,7 @@ impl Caller {
     ) -> Result<(Admitted, Request), Error> {
         super::timers::lower(&mut request, self.token(), &self.handle, catalog)?;
         let mut group = 0;
-        let (asked, request, issues) = match request {
+        let (asked, mut request, issues) = match request {
             call::Request::Feed(call) => {
                 feeds::check_access(&call, self.token())?;
                 let poll = feeds::request(&call, timeout_ms, catalog)?;
@@ -244,13 +245,17 @@ impl Caller {
             }
             request => self.check((request, Piece::First), timeout_ms, keyspaces, catalog)?,
         };
+        let haste = self.allowance().map_or(Ok(Haste::None), |it| Haste::of(&mut request, it))?;
         let watches = if self.player().is_some() { Pool::PlayersWatches } else { Pool::Watches };
         let pool = if request.operation.is_long_poll() { watches } else { Pool::Calls };
         let arrival =
             if pool == Pool::Calls { Arrival::default() } else { self.arrival(&request.address) };
         let room = self.connection.quota.take(pool, payload(&request));
         let room = room.inspect_err(|_| _ = self.handle.metrics().shed_requests.inc())?;
-        Ok((Admitted { asked, room, issued: issues.then(Arc::default), group, arrival }, request))
+        Ok((
+            Admitted { asked, room, issued: issues.then(Arc::default), group, arrival, haste },
+            request,
+        ))
     }
 
     /// Says who has sent a request.
@@ -383,14 +388,21 @@ impl Caller {
 
     /// Like [`Self::send`]. A player's request has a task of its own, since one that hangs up must pay as well.
     async fn send_and_charge(&self, admitted: &Admitted, request: Request) -> (Response, Trace) {
+        let (haste, patience) = (admitted.haste, admitted.patience(&request));
         let sending = self.send(admitted, request);
         let Some(allowance) = self.allowance().map(Allowance::apart) else { return sending.await };
         let charging = tokio::spawn(async move {
             let answer = sending.await;
-            player::charge_reading(&allowance, &answer.0);
+            player::charge_reading(&allowance, haste, &answer.0);
             answer
         });
-        charging.await.unwrap_or_else(|_| (Response::of(Err(Failure::TimedOut)), Trace::default()))
+        let answer = match haste {
+            Haste::Outlasted(_) => tokio::time::timeout(patience, charging).await.ok(),
+            Haste::None | Haste::Step => Some(charging.await),
+        };
+        answer
+            .and_then(Result::ok)
+            .unwrap_or_else(|| (Response::of(Err(Failure::TimedOut)), Trace::default()))
     }
 
     /// Responses that are finished together share one check of the `token`.
@@ -545,6 +557,16 @@ impl Admitted {
     /// Whether it asks for an issued name, which may take more than one request to the node.
     pub(super) fn issues(&self) -> bool {
         self.issued.is_some()
+    }
+
+    /// How long its client may wait for the node's answer.
+    pub(super) fn patience(&self, request: &Request) -> Duration {
+        match self.haste {
+            Haste::Outlasted(timeout_ms) => Duration::from_millis(timeout_ms.into()),
+            Haste::None | Haste::Step => {
+                Duration::from_millis(request.timeout_ms.into()) + RESPONSE_GRACE
+            }
+        }
     }
 
     /// What to say when the node has said nothing in time, and may yet act on it.

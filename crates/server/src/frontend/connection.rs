@@ -222,7 +222,7 @@ impl Connection {
                 if !is_player {
                     self.home.move_in();
                 }
-                permit.release();
+                permit.release_for_token();
                 self.intake.authenticate(!is_player);
                 *state = State::Authenticated { _place, holder };
             }
@@ -231,6 +231,7 @@ impl Connection {
         }
         // Its shares are those of its newest token, which is the one that keeps it open.
         self.quota.set_players(is_player);
+        self.backlog.set_players(is_player);
         self.intake.set_trusted(!is_player);
         Ok(())
     }

@@ -3,11 +3,14 @@
 use std::time::Duration;
 
 use edgeward_api::action::DeleteRange;
-use edgeward_api::{Compare, Error, Fate, Reason, RequestId};
+use edgeward_api::{
+    Call, CallBatch, Compare, Error, Fate, GetRequest, Reason, RequestId, WatchRequest, call, reply,
+};
 use edgeward_client::{Partition, Transaction, TransferError};
 use http_body_util::BodyExt;
 use serde_json::{Value, json};
 
+use crate::stream::{connect, open_with, read};
 use crate::support::{HOUR, KEY, Server, error_of, sign};
 
 /// It reads `board/` in the partition `match`, and edits the keys under the player's name.
@@ -333,4 +336,42 @@ async fn hang_up_on(request: &str, body: String) {
     assert_eq!(server.http("GET", "/v1/kv/local/other", "").await.0, 200);
     let refusal = error_of(server.send("GET", "/v1/kv/local/p/none", &eve, "").await).await;
     assert!(refusal.is_some_and(|it| it.retry_after_ms > 100_000));
+}
+
+#[tokio::test]
+async fn a_player_whose_timeouts_are_too_short_for_the_answers_pays_for_what_was_read() {
+    let server = Server::start().await;
+    server.client().await.partition("local", "far").put("map", vec![0; 900_000]).await.unwrap();
+    let (keyspace, partition) = (|| "local".into(), || "far".into());
+    let get = GetRequest {
+        keyspace: keyspace(),
+        partition: partition(),
+        key: "map".into(),
+        ..Default::default()
+    };
+    let step = WatchRequest {
+        keyspace: keyspace(),
+        partition: partition(),
+        after: Some(0),
+        ..Default::default()
+    };
+    let rule = json!({ "access": "read", "keyspaces": ["local"], "partitions": ["far"], "key_prefixes": [""] });
+    let eve = sign(&KEY, "eve", &json!({ "rules": [rule], "rate": 2 }));
+    let ask = async |request: &call::Request| {
+        let call = Call { tag: 0, timeout_ms: 100, request: Some(request.clone()), trace: false };
+        let batch =
+            futures_util::stream::iter([CallBatch { calls: vec![call], ..Default::default() }]);
+        let mut stream = open_with(connect(&server).await, &eve, batch).await;
+        match read(&mut stream, 1).await.unwrap().remove(0).response {
+            Some(reply::Response::Error(error)) => Some(error),
+            _ => None,
+        }
+    };
+    for request in [call::Request::Get(get), call::Request::Watch(step)] {
+        server.stalled.send_replace(true);
+        assert_eq!(ask(&request).await.map(|it| it.reason()), Some(Reason::TimedOut));
+        server.stalled.send_replace(false);
+        assert_eq!(server.http("GET", "/v1/kv/local/other", "").await.0, 200);
+        assert!(ask(&request).await.is_some_and(|it| it.retry_after_ms > 100_000));
+    }
 }

@@ -154,3 +154,19 @@ async fn steps_that_are_not_read_give_their_room_back() {
     };
     tokio::time::timeout(PATIENCE, until_room).await.expect("the steps keep their room");
 }
+
+#[tokio::test]
+async fn one_large_write_closes_the_connection_of_none_of_its_watchers() {
+    let server = Server::start().await;
+    let partition = server.client().await.partition("local", "p");
+    partition.changes("".into(), None).await.unwrap();
+    partition.put("map", vec![0; 950_000]).await.unwrap();
+    // Together that is half as much again as may be left unread, and nobody reads before all have asked.
+    let mut watchers = Vec::new();
+    for _ in 0..420 {
+        watchers.push(open(connect(&server).await, &server.token, step(0, 2)).await);
+    }
+    let take = async |mut stream| pushed(&read(&mut stream, 1).await.expect("it is open")[0]);
+    let told = futures_util::future::join_all(watchers.into_iter().map(take)).await;
+    assert!(told.iter().all(|it| matches!(it, Ok((1, _)) | Err(Reason::Overloaded))), "{told:?}");
+}

@@ -288,6 +288,10 @@ impl StandIn {
         if request.address.name() == "unreachable" {
             return Some(Err(Failure::Unavailable("it is cut off".into())));
         }
+        // Its leader answers after 300 ms.
+        if request.address.name() == "far" && request.timeout_ms < 300 {
+            return Some(Err(Failure::TimedOut));
+        }
         let keyspace = &**request.address.keyspace();
         if !keyspace.starts_with('_') && !self.handle.catalog().keyspaces.contains_key(keyspace) {
             return Some(Err(Failure::NoSuchKeyspace(keyspace.into())));

@@ -33,6 +33,8 @@ const LONGEST: Duration = Duration::from_secs(5);
 const MOST_BYTES: usize = 256 << 10;
 /// How often a stream that has no room looks for steps to end.
 const WEEDING_PERIOD: Duration = Duration::from_secs(1);
+/// How often a step looks for room for a large reply, until its time is up.
+const ROOM_PERIOD: Duration = Duration::from_millis(50);
 /// A player's ends after this much, or after one reply that is larger. Its link may be slow, and it
 /// can tell that from one large reply, but not from many small ones.
 const MOST_PLAYER_BYTES: usize = 16 << 10;
@@ -95,6 +97,8 @@ pub(super) struct Pushed {
     wants_mark: bool,
     /// Whether changes have waited for it since the last weeding.
     is_stuck: bool,
+    /// While the node has no room for its changes.
+    pause: Option<Pin<Box<Sleep>>>,
 }
 
 /// A reply, encoded as a field of a `ReplyBatch`.
@@ -129,6 +133,7 @@ impl Pushed {
             deadline: now + timeout + RESPONSE_GRACE,
             wants_mark: false,
             is_stuck: false,
+            pause: None,
         }
     }
 
@@ -148,13 +153,21 @@ impl Pushed {
     fn give_nothing(&mut self) -> Result<Push, Error> {
         self.replies = 0;
         self.caller.check_token(&self.caller.handle.catalog())?;
-        self.give(&Stretch { changes: Vec::new(), bytes: 0, through: self.after }, (None, None))
+        self.give(
+            &Stretch { changes: Vec::new(), bytes: 0, through: self.after },
+            (None, None),
+            Ok(None),
+        )
     }
 
     fn poll_push(&mut self, cx: &mut Context<'_>) -> Poll<Result<Push, Error>> {
         if !self.wants_mark && self.alarm.as_mut().poll(cx).is_ready() {
             self.wants_mark = true;
             self.alarm.as_mut().reset(self.deadline);
+        }
+        if let Some(pause) = &mut self.pause {
+            ready!(pause.as_mut().poll(cx));
+            self.pause = None;
         }
         let (wanted, all) = (
             (self.after, self.admitted.arrival, self.bytes, self.wants_mark),
@@ -172,7 +185,15 @@ impl Pushed {
         let catalog = self.caller.handle.catalog();
         Poll::Ready(match news {
             News::Changes(stretch, leaders) => {
-                self.caller.check_token(&catalog).and_then(|()| self.give(&stretch, leaders))
+                self.caller.check_token(&catalog)?;
+                match room_for_reply(&self.caller, stretch.bytes) {
+                    Err(_) if !self.wants_mark => {
+                        self.pause = Some(Box::pin(sleep_until(Instant::now() + ROOM_PERIOD)));
+                        cx.waker().wake_by_ref();
+                        return Poll::Pending;
+                    }
+                    room => self.give(&stretch, leaders, room),
+                }
             }
             News::Over => self.give_nothing(),
             News::Failed(response) => {
@@ -182,10 +203,15 @@ impl Pushed {
         })
     }
 
-    fn give(&mut self, stretch: &Stretch<Encoded>, leaders: Leaders) -> Result<Push, Error> {
+    fn give(
+        &mut self,
+        stretch: &Stretch<Encoded>,
+        leaders: Leaders,
+        room: Result<Option<LargeReply>, Error>,
+    ) -> Result<Push, Error> {
         let allowance = self.caller.allowance();
         let is_within_rate = allowance.is_none_or(|it| it.charge_push(stretch.bytes, now_us()));
-        let room = room_for_reply(&self.caller, stretch.bytes)?;
+        let room = room?;
         self.is_stuck = false;
         (self.after, self.bytes) = (stretch.through, self.bytes.saturating_sub(stretch.bytes));
         let most = if allowance.is_some() { MOST_PLAYER_BYTES } else { MOST_BYTES };

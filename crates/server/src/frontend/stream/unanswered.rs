@@ -12,7 +12,6 @@ use tokio::time::{Instant, Sleep, sleep};
 
 use super::numbered::Numbered;
 use crate::frontend::caller::Admitted;
-use crate::handle::RESPONSE_GRACE;
 
 /// The least time between two searches for calls that are overdue.
 const SEARCH_GAP_US: u64 = 50_000;
@@ -50,10 +49,9 @@ impl Unanswered {
         &mut self,
         tag: u64,
         (admitted, hold): (Admitted, Hold),
-        deadline_us: u64,
+        due_us: u64,
         traced_since_us: Option<u64>,
     ) -> u64 {
-        let due_us = deadline_us + RESPONSE_GRACE.as_micros() as u64;
         if due_us < self.alarm_us {
             self.set_alarm(due_us);
         }
