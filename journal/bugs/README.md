@@ -486,6 +486,7 @@ Checks that were wrong, too kind, or dependent on timing.
 - [Dead keepers hold up a move between live zones](a-move-that-keepers-hold-up.md). Open.
 - [One request ID paid twice](one-id-paid-twice.md).
 - [A player's `issue` and a server's repeat of it get a match each](an-issue-that-two-subjects-send.md). Open.
+- [A write got an earlier version than a trade that its writer had seen](a-write-before-a-trade-that-it-had-seen.md). Open during a cut.
 - [A timely trade was called expired](a-timely-trade-that-had-expired.md). Open for partitions with large results.
 - [A resumed node voted before it had asked](a-resumed-node-that-voted-first.md). Open: its fix failed two stories.
 - [A read from nearby was older than it said](a-pause-that-one-clock-missed.md).

@@ -16,7 +16,7 @@ A client writes another key of H, which P37 obliges H to confirm, with a version
 In the second the part never applies, and P17 and P19 allow no version to be skipped for it. H cannot tell the runs apart, so it is wrong in one.
 
 The first run is ruled out only if nobody can read any part before all have versions. A dark `local` holder would then block the keys and watchers of a `regional` decider, against P34.
-So this order and those promises cannot all hold. The story is `a_write_that_follows_a_read_of_one_part_gets_its_version_before_another`.
+So this order and those promises cannot all hold. While the decider is in reach, it [is mended](a-write-before-a-trade-that-it-had-seen.md).
 
 ## Those that could be mended
 

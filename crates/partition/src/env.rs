@@ -20,6 +20,9 @@ pub trait ShardView {
     /// The request, unless it has been answered.
     fn request(&self, key: RequestKey) -> Option<&Request>;
 
+    /// When the request came to this node, unless it has been answered.
+    fn arrived_at(&self, key: RequestKey) -> Option<Instant>;
+
     /// When the request times out, unless it has been answered.
     fn deadline(&self, key: RequestKey) -> Option<Instant>;
 

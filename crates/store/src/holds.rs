@@ -102,6 +102,10 @@ impl Holds {
         !self.holds.is_empty()
     }
 
+    pub(crate) fn all(&self) -> impl Iterator<Item = (RequestId, bool)> {
+        self.holds.iter().map(|it| (it.attempt, it.may_write()))
+    }
+
     /// The oldest attempt whose hold is in the way of these claims.
     pub(crate) fn oldest_against(&self, claims: &[Claim]) -> Option<RequestId> {
         self.against(claims).min()

@@ -157,7 +157,7 @@ pub(super) fn coming_note(core: &mut Core, env: &mut Env) -> Option<(Note, NoteH
 }
 
 /// The commands in the inherited slots that have not been applied yet.
-fn inherited(core: &Core) -> impl Iterator<Item = &[u8]> {
+pub(super) fn inherited(core: &Core) -> impl Iterator<Item = &[u8]> {
     let (log, last) = (core.log(), core.leader().inherited());
     let open = log.from(log.applied().next()).take_while(move |entry| entry.slot <= last);
     open.map(|entry| &entry.value[..])

@@ -11,10 +11,11 @@ use std::time::Duration;
 use edgeward_cluster::{Instant, View, ms};
 use edgeward_paxos::Slot;
 use edgeward_schema::trade::{Leftover, Standing};
-use edgeward_schema::{Address, Failure, Operation, Request};
+use edgeward_schema::{Address, Failure, Operation, Request, SYSTEM_KEYSPACE};
 use edgeward_store::{Body, Claims, Level, Party, Rejection, RequestId, State, Unsettled};
 
 use super::lines::Lines;
+use super::trade_order::{TradeOrder, is_ordered, may_inherit_hold};
 use crate::core::Core;
 use crate::effect::{Effect, RequestKey};
 use crate::env::Env;
@@ -38,6 +39,7 @@ struct Open {
     /// Those that were so at the one before, too. Refusing new holds would not help what waits for these.
     stuck: BTreeSet<RequestId>,
     lines: Lines,
+    order: TradeOrder,
 }
 
 impl Open {
@@ -48,7 +50,23 @@ impl Open {
             self.stuck.insert(attempt);
             env.push(Effect::Settle(Box::new(leftover)));
         }
+        self.order.on_inquired(|it| self.stuck.contains(&it), env.now());
         self.suspects = state.unsettled().map(|(attempt, _)| attempt).collect();
+    }
+
+    /// Writes do not wait for the second review.
+    fn inquire_after_overdue(&mut self, core: &mut Core, env: &mut Env) {
+        let overdue = BTreeSet::from_iter(self.order.overdue(env.now()));
+        if overdue.is_empty() {
+            return self.order.on_timer(env);
+        }
+        residency::load_head(core, env);
+        let Some(state) = core.content().cached() else { return };
+        for (attempt, it) in state.unsettled().filter(|(it, _)| overdue.contains(it)) {
+            env.push(Effect::Settle(Box::new(leftover(attempt, &it, core.descriptor().address()))));
+        }
+        self.order.on_inquired(|it| overdue.contains(&it), env.now());
+        self.order.on_timer(env);
     }
 
     /// Whether a preparation has been kept until a line has room. If not, it may go on to take its hold, or to wait for it.
@@ -98,6 +116,24 @@ impl Trades {
         self.0.is_some()
     }
 
+    /// Whether the request must follow an earlier leader's holds, and this one may not know them all yet.
+    #[inline]
+    pub(super) fn may_miss_hold(
+        &mut self,
+        request: &Request,
+        has_seen_state: bool,
+        core: &Core,
+        env: &mut Env,
+    ) -> bool {
+        let has_seen_state = has_seen_state || {
+            self.on_change(core, env);
+            core.content().cached().is_some()
+        };
+        (!has_seen_state || may_inherit_hold(core))
+            && is_ordered(&request.operation)
+            && core.descriptor().keyspace != SYSTEM_KEYSPACE
+    }
+
     /// Returns whether the request must wait, and has been kept.
     #[cold]
     pub(super) fn keep(
@@ -107,9 +143,13 @@ impl Trades {
         core: &Core,
         env: &mut Env,
     ) -> Result<bool, Failure> {
-        let (Some(open), Some(state)) = (&mut self.0, core.content().cached()) else {
-            return Ok(false);
-        };
+        let (Some(open), state) = (&mut self.0, core.content().cached()) else { return Ok(false) };
+        // A write of held keys goes on to wait for those, where it counts as starved.
+        let is_held = |it| !is_step(operation) && is_held_up(operation, it, env.view());
+        if !state.is_some_and(is_held) && open.order.keep((key, operation), state, env)? {
+            return Ok(true);
+        }
+        let Some(state) = state else { return Ok(false) };
         if let Operation::Write { id, body } = operation {
             if let Some(is_commit) = body.ends_hold() {
                 return Ok(open.lines.keep((key, *id), is_commit, state, env));
@@ -135,18 +175,26 @@ impl Trades {
         Ok(true)
     }
 
+    /// The same for a `Locate` that has been confirmed. It may have come before this leader knew its holds.
+    pub(super) fn keep_locate(&mut self, key: RequestKey, core: &Core, env: &mut Env) -> bool {
+        (!self.are_any()).then(|| self.on_change(core, env));
+        let kept = self.0.as_mut().map(|it| it.order.keep((key, &Operation::Locate), None, env));
+        kept.unwrap_or(Ok(false)).map_err(|it| env.answer(key, Err(it))).unwrap_or(true)
+    }
+
     /// Looks at a state that has changed, or has just been loaded.
     #[inline]
     pub(super) fn on_change(&mut self, core: &Core, env: &mut Env) {
         if let Some(state) =
             core.content().cached().filter(|it| self.are_any() || it.has_unsettled())
         {
-            self.follow(state, core.log().applied(), env);
+            self.follow(state, core, env);
         }
     }
 
     pub(super) fn on_timer(&mut self, core: &mut Core, env: &mut Env) {
         let Some(open) = &mut self.0 else { return };
+        open.inquire_after_overdue(core, env);
         if env.now() < open.review_at {
             return env.wake(open.review_at);
         }
@@ -161,7 +209,7 @@ impl Trades {
             env.push(Effect::HeldUp { key, is_stuck });
         }
         open.lines.on_review(state.in_line().any(|it| open.stuck.contains(&it)), env);
-        self.follow(state, core.log().applied(), env);
+        self.follow(state, core, env);
     }
 
     /// Looks at the state that earlier leaders have left.
@@ -177,10 +225,11 @@ impl Trades {
         core.content().cached().inspect(|state| open.review(state, core, env));
         env.reroute(open.waiting.into_iter().map(|(key, _)| key));
         open.lines.end(env);
+        open.order.end(env);
     }
 
     #[cold]
-    fn follow(&mut self, state: &State, applied: Slot, env: &mut Env) {
+    fn follow(&mut self, state: &State, core: &Core, env: &mut Env) {
         let open = self.0.get_or_insert_with(|| {
             let review_at = env.now() + REVIEW_EVERY;
             env.wake(review_at);
@@ -190,6 +239,7 @@ impl Trades {
                 suspects: BTreeSet::new(),
                 stuck: BTreeSet::new(),
                 lines: Lines::default(),
+                order: TradeOrder::default(),
             })
         });
         let (shard, view) = (env.shard(), env.view());
@@ -197,7 +247,8 @@ impl Trades {
             shard.request(*key).is_none_or(|it| !is_held_up(&it.operation, state, view))
         };
         env.reroute(open.waiting.extract_if(.., is_free).map(|(key, _)| key));
-        open.lines.follow(state, applied, env);
+        open.order.follow(state, core, env);
+        open.lines.follow(state, core.log().applied(), env);
         self.0.take_if(|it| !state.has_unsettled() && !it.lines.has_crowd());
     }
 }
@@ -231,6 +282,10 @@ fn leftover(attempt: RequestId, unsettled: &Unsettled, own: Address) -> Leftover
         holders.append(&mut peers);
     }
     Leftover { attempt, decider: Address::from(&others[0]), holders, peers, standing }
+}
+
+fn is_step(operation: &Operation) -> bool {
+    matches!(operation, Operation::Write { body, .. } if body.is_trade())
 }
 
 fn claims(operation: &Operation) -> Claims {

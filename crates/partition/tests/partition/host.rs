@@ -266,6 +266,10 @@ impl ShardView for Requests {
         self.0.get(key)
     }
 
+    fn arrived_at(&self, _: RequestKey) -> Option<Instant> {
+        Some(Instant(0))
+    }
+
     fn deadline(&self, _: RequestKey) -> Option<Instant> {
         Some(Instant(0) + ms(3_600_000))
     }

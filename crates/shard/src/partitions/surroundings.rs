@@ -35,6 +35,10 @@ impl ShardView for Surroundings<'_> {
         self.requests.get(key).map(PendingRequest::request)
     }
 
+    fn arrived_at(&self, key: RequestKey) -> Option<Instant> {
+        self.requests.get(key).map(PendingRequest::arrived_at)
+    }
+
     fn deadline(&self, key: RequestKey) -> Option<Instant> {
         self.requests.get(key).map(PendingRequest::deadline)
     }

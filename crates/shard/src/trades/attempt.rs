@@ -2,26 +2,23 @@
 //!
 //! **The rule: once a decider may have been asked to commit, only its word releases a hold.**
 //!
-//! **Nothing is held until the decider has been found.** It may be dark. An inquirer takes `finished` for final,
-//! which it is not for a name that is yet to be issued. And an inquiry would create a name that a player may not.
-//!
 //! Even a failure goes through the decider, since another attempt may have succeeded, or may yet.
 //!
 //! A part that a crowd counts with is asked last, to join a line, while all the others hold their keys: the decider too.
 //!
-//! **A client hears that its trade applied only once every part has its version.** Holds let writes to other
-//! keys by, so the client's next write could otherwise get an earlier one.
+//! **A client hears that its trade applied only once every part has its version.** A hold whose decider is out of reach
+//! lets writes to other keys by, so the client's next write could otherwise get an earlier one.
 
 use edgeward_schema::trade::{self, Leftover, Standing, ends_ms};
 use edgeward_schema::{Address, Answer, Failure, Fate, Operation, Trade};
 use edgeward_store::limits::{MAX_HELD_READ_BYTES, MAX_SMALL_TRADE_BYTES};
 use edgeward_store::{
-    ActionResult, Body, Decision, Finding, Found, Level, Manner, Party, Prepared, Read, Rejection,
+    ActionResult, Body, Decision, Finding, Found, Level, Manner, Party, Prepared, Rejection,
     RequestId, Stopped, TradeRequest, TradeStep, Verdict, Written,
 };
-use edgeward_topology::NodeId;
 
 use super::errand::{Errand, Progress};
+use super::locating::{Located, Locating, lookup};
 
 pub(super) struct Attempt {
     trade: Trade,
@@ -53,9 +50,7 @@ enum Approach {
 
 /// What it waits to hear.
 enum Stage {
-    Locating,
-    /// That a player's decider has been created, within its share of names.
-    Creating,
+    Locating(Locating),
     Preparing,
     /// Whether an earlier call has made the trade, which is otherwise refused like this.
     Recalling(Failure),
@@ -79,13 +74,13 @@ impl Attempt {
         let mut this = Self::new(trade, (id, decider), Approach::Usual);
         match refusal.or(objection) {
             Some(failure) => this.look_up(Stage::Recalling(failure), errand),
-            None => errand.ask(Some(decider), &this.trade.parts[decider], Operation::Locate),
+            None => this.stage = Stage::Locating(Locating::begin(&this.trade, decider, errand)),
         }
         this
     }
 
     fn new(trade: Trade, (id, decider): (RequestId, usize), approach: Approach) -> Self {
-        let (results, stage) = (vec![None; trade.parts.len()], Stage::Locating);
+        let (results, stage) = (vec![None; trade.parts.len()], Stage::Preparing);
         let (read_bytes, holders, unasked, stopped, has_own_hold) = Default::default();
         Self {
             trade,
@@ -177,30 +172,28 @@ impl Attempt {
         errand: &mut Errand,
     ) -> Progress {
         let Some(number) = part.map(usize::from) else { return self.on_decided(result, errand) };
-        let part = &self.trade.parts[number];
-        match (&self.stage, result) {
+        match (&mut self.stage, result) {
             (Stage::Recalling(_) | Stage::Deciding | Stage::Confirming, _) => {}
             _ if !errand.is_awaited() => return self.give_up(Progress::Again, errand),
-            (Stage::Locating, Err(Failure::NoSuchPartition)) if part.origin != NodeId::NOBODY => {
-                if errand.is_players() {
-                    // It changes nothing, but its result keeps the partition for as long as the trade's would.
-                    let (id, body) = (
-                        errand.draw_id(self.id.issued_ms()),
-                        Body::of_trade(None, TradeStep::Release),
-                    );
-                    errand.ask(Some(number), part, Operation::Write { id, body });
-                    self.stage = Stage::Creating;
-                } else {
-                    self.prepare(errand);
+            (Stage::Locating(it), result) => {
+                match it.on_answer((number, result), &self.trade, errand) {
+                    Located::NotYet => {}
+                    Located::All => self.prepare(errand),
+                    Located::Before => self.ask_if_repeat(errand),
+                    Located::InDoubt => return Progress::Done(Err(Failure::TimedOut)),
+                    Located::Not(number, it) => return self.on_failure(number, it, errand),
                 }
             }
-            (Stage::Preparing, Ok(Answer::Written(it))) => self.on_prepared(number, it, errand),
-            (_, Ok(_)) | (Stage::Creating, Err(Failure::Rejected(Rejection::Abandoned))) => {
-                self.prepare(errand);
-            }
+            (_, Ok(Answer::Written(it))) => self.on_prepared(number, it, errand),
+            (_, Ok(other)) => unreachable!("a write was answered with {other:?}"),
             (_, Err(failure)) => return self.on_failure(number, failure, errand),
         }
         Progress::Waiting
+    }
+
+    /// Only a write can tell whether the result that the decider has is this trade's.
+    fn ask_if_repeat(&mut self, errand: &mut Errand) {
+        self.ask_decider(Verdict::Refused(Rejection::RequestIdReused), errand);
     }
 
     fn on_prepared(&mut self, number: usize, mut written: Written, errand: &mut Errand) {
@@ -358,9 +351,7 @@ impl Attempt {
     }
 
     fn look_up(&mut self, stage: Stage, errand: &mut Errand) {
-        let Trade { id, sender, ref parts, .. } = self.trade;
-        let read = sender.map_or(Read::Outcome(id), |it| Read::OutcomeFor(id, it));
-        errand.ask(None, &parts[self.decider], Operation::Read(read));
+        errand.ask(None, &self.trade.parts[self.decider], lookup(&self.trade));
         self.stage = stage;
     }
 
@@ -370,9 +361,8 @@ impl Attempt {
             other => unreachable!("a lookup was answered with {other:?}"),
         });
         Progress::Done(match (&self.stage, outcome) {
-            // Only a write can tell whether that result is this trade's.
             (Stage::Recalling(_), Ok(Some(_))) if errand.is_awaited() => {
-                self.ask_decider(Verdict::Refused(Rejection::RequestIdReused), errand);
+                self.ask_if_repeat(errand);
                 return Progress::Waiting;
             }
             (Stage::Recalling(refusal), outcome) => outcome.and(Err(refusal.clone())),

@@ -8,6 +8,7 @@ mod expiry;
 mod known_issues;
 mod lines;
 mod neighbours;
+mod order;
 mod request_ids;
 mod restores;
 

@@ -42,6 +42,11 @@ impl State {
         self.contents.holds.iter().flat_map(|holds| holds.unsettled())
     }
 
+    /// The attempts that hold keys, in the order in which they took them, each with whether it may write.
+    pub fn holds(&self) -> impl Iterator<Item = (RequestId, bool)> {
+        self.contents.holds.iter().flat_map(|holds| holds.all())
+    }
+
     /// The attempts whose holds are in the way.
     pub fn holds_against(&self, claims: &Claims) -> impl Iterator<Item = RequestId> {
         self.contents.holds.iter().flat_map(|holds| holds.against(&claims.0))

@@ -101,6 +101,22 @@ fn a_step_that_needs_the_third_level_is_refused_at_once_until_then() -> Result<(
     Ok(())
 }
 
+#[test]
+fn a_retry_gets_its_result_although_a_part_has_gone_dark_since() -> Result<(), Violation> {
+    for count in [2, 3] {
+        let mut market = Market::open()?;
+        let all = [market.ada.clone(), market.bob.clone(), market.join("eve", 0)?];
+        let gift = market
+            .cluster
+            .draw_trade(COORDINATOR, &all.each_ref().map(|it| (it, add("gold", 1)))[..count]);
+        let first = market.ask(gift.clone())?.expect("it is calm");
+        market.cluster.wait(500)?;
+        market.cluster.isolate(market.cluster.zone(ZoneId(1)));
+        assert_eq!(market.ask(gift)?, Ok(first));
+    }
+    Ok(())
+}
+
 mod known_issues {
     use super::*;
 

@@ -286,9 +286,10 @@ fn a_players_call_pays_for_only_a_few_attempts() -> Result<(), Violation> {
     Ok(())
 }
 
-/// `journal/bugs/what-trades-cannot-do.md` shows that it cannot be mended.
+/// `journal/bugs/a-write-before-a-trade-that-it-had-seen.md` shows that this cannot be mended during a cut.
 #[test]
-fn a_write_that_follows_a_read_of_one_part_gets_its_version_before_another() {
+#[should_panic(expected = "the write came first")]
+fn open_bug_a_write_that_follows_a_read_of_one_part_during_a_cut_gets_the_earlier_version() {
     let play = || -> Result<bool, Violation> {
         let mut market = Market::open()?;
         market.pay_and_cut_off()?;
@@ -300,7 +301,7 @@ fn a_write_that_follows_a_read_of_one_part_gets_its_version_before_another() {
         assert_eq!(market.paid()?, 1);
         Ok(market.bobs_version("gold")? < market.bobs_version("gems")?)
     };
-    assert_eq!(play(), Ok(false), "the fault model states this limit");
+    assert!(play().expect("no rule is broken"), "the write came first");
 }
 
 #[test]
