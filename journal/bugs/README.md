@@ -273,7 +273,7 @@ Backups, restores, imports and lost zones.
 - [A lost handoff took a replaced partition past its fence](handoffs-past-a-fence.md).
 - [An attempt to break the cut, the hosts, the fork rule and the fence](breaking-cuts-hosts-and-forks.md): six faults.
 - [An attempt to break the seal, the fence, the upgrade and shared connections](breaking-seals-levels-and-tokens.md).
-- [A run that was vouched for, and that no live node heard of](a-hidden-run.md): a proof that no rule can tell it from a stop.
+- [A run that was vouched for, and that no live node heard of](a-hidden-run.md): no rule can tell it from a stop, so the word now waits.
 - [A match that had retired on its last replica came back](retired-last-replica.md): such a replica is now salvaged as deleted.
 - [A finished match came back because it had yet to retire](epitaphs-that-waited.md): its epitaph is now put when it finishes.
 - [Names that had ended came back with a rebuilt directory](ends-in-a-lost-directory.md): the nodes now take the old one's tombstones and epitaphs first.
@@ -488,7 +488,7 @@ Checks that were wrong, too kind, or dependent on timing.
 - [A player's `issue` and a server's repeat of it get a match each](an-issue-that-two-subjects-send.md). Open.
 - [A write got an earlier version than a trade that its writer had seen](a-write-before-a-trade-that-it-had-seen.md). Open during a cut.
 - [A timely trade was called expired](a-timely-trade-that-had-expired.md). Open for partitions with large results.
-- [A resumed node voted before it had asked](a-resumed-node-that-voted-first.md). Open: its fix failed two stories.
+- [A resumed node voted before it had asked](a-resumed-node-that-voted-first.md)
 - [A read from nearby was older than it said](a-pause-that-one-clock-missed.md).
 - [A restore waited for a registry](a-registry-taken-back-under-a-restore.md) whose creation its own write had taken back.
 - [Forked workers made the same request IDs](forks-that-drew-the-same-numbers.md).

@@ -1,6 +1,6 @@
 # A run that was vouched for, and that no live node heard of
 
-[Reading](breaking-seals-levels-and-tokens.md) suggested it, and `there_and_back` in the simulator's `seals` now shows it. No rule can mend it and keep P123, so it is stated in the guarantees.
+[Reading](breaking-seals-levels-and-tokens.md) suggested it, and `there_and_back` in the simulator's `seals` now shows it. A tester then showed it on real nodes. No rule can mend it and keep all of P123, and [the fix](#the-fix) gives up the least of that.
 
 ## The proof
 
@@ -47,3 +47,22 @@ The model of seals had no operator. It now has one, and finds this loss. Within 
 | No vouching on a new host | A volume that is moved beside a dead mate never serves again. A container cannot tell a new host from a reboot |
 | A seal lapses D after its run, and a vouched run waits for D | Clocks decide safety. A stop of over D needs an operator, whose word then takes D to work |
 | A seal names its mount | A container has a new one at each start. A folder that was copied away and left untouched still matches |
+
+## The fix
+
+It joins the table's third and fourth rows, so that the word waits wherever that is enough.
+
+- A word lets a run do without a mate only once its volume has *settled* on the host: it has run there for 61 s, and any keepers in other zones hold its mark.
+- A seal lapses 60 s after its run, by the boot clock. It then counts only together with such keepers, so only a cluster of one zone loses anything by that.
+- The [counterfoil](volumes-put-back-on-rebooted-hosts.md) remembers that a volume has settled. It tells a reboot from a new host, so the usual word, after a power cut, holds at once.
+
+The stamp follows the legacy, where `bf22d2d2` does not look, so it needs no level. Only the rate of the two boot clocks matters, and never the time of day.
+
+Two wrong guesses: that a start may renew the stamp of a lapsed seal, which let a second start pass, and that the minute is enough with several zones, where every long stop would then have waited.
+
+**Tests.** The model's `no_run_that_was_vouched_for_hides_behind_a_seal` has lost its exception, and finds a word that skips either wait. In `seals`, `one_that_no_live_node_heard_has_waited_for_the_seal_to_lapse` replaces the story that demanded service in the first history.
+`a_word_for_a_moved_volume_waits_for_keepers_in_other_zones` replaces the one in which keepers heard a run and could not answer, since such a run no longer votes.
+
+**Cost.** With one zone, a node that was stopped for over a minute waits for a dead mate or a word. A word for a moved volume takes a minute, and in a cut-off zone waits for the links. The seal is written once a second.
+
+**What is left.** A clone of a whole machine has its counterfoil, so it looks like a reboot. If the original stays up and starts again within the minute, or with no keeper having heard, the loss is as before. Refusing would make every word after a reboot wait for keepers, and that word exists for when they are silent.

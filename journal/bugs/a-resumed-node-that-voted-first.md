@@ -1,12 +1,12 @@
 # A resumed node votes before it has asked
 
-**Who found it.** A tester, with an image of a process's memory. It is open.
+**Who found it.** A tester, with an image of a process's memory.
 
 **How it showed.** A leader was saved, confirmed writes with one mate for 3 s, and was resumed from the image. That mate had died, and the other had been cut off. The two confirmed writes on the old state.
 
 **Cause.** A peer's frame shows a resume, but the node does not wait for one from a peer that knows. With one zone no live peer knows.
 
-**What was tried.** After standing still for a second, a node took no message and sent none for any partition, until all its mates or half of its keepers had echoed a new question. It left its frames to them uncounted,
+**A first attempt.** After standing still for a second, a node took no message and sent none for any partition, until all its mates or half of its keepers had echoed a new question. It left its frames to them uncounted,
 or a few lost questions would have caught up with what its copy had sent. Requests waited in the admission queue. That stopped the loss on real nodes, with one zone and with three.
 
 | story | what it showed |
@@ -15,4 +15,30 @@ or a few lost questions would have caught up with what its copy had sent. Reques
 | `keepers::a_pin_whose_move_cannot_be_listed_is_not_tried_for_ever` | A dark zone and one dead node leave no majority of keepers. Mended by taking half. |
 | `review::a_dead_nodes_wrong_clock_does_not_second_the_leaders` | With one zone, a jump of the wall clock just after a mate's death stopped the zone. Mended by going only by the monotonic clock there. |
 | `seals::so_does_one_that_thaws` | Three nodes alone must serve if one dies as another freezes. No node can tell that from this loss, so one of the two must give way. |
-| `overload::a_long_dip_leaves_no_request_unanswered`, `giving_way::the_replacement_of_a_silent_node_gives_way_only_until_it_is_urgent` | They failed, and were not traced. So the fix is not in the product. A threshold of a few seconds is the next thing to try. |
+| `overload::a_long_dip_leaves_no_request_unanswered`, `giving_way::the_replacement_of_a_silent_node_gives_way_only_until_it_is_urgent` | They failed, and were not traced. So that attempt was taken out. |
+
+**Fix.** The rule is the same, but far fewer pauses come to it, and a run that cannot finish asking does not stay in that state.
+
+| what the first attempt met | now |
+|---|---|
+| Late turns counted | Only 2 s in which no thread ran count. A thread that does nothing else looks at the clocks, and a sleeper is woken promptly on a busy machine |
+| Three nodes must serve if one dies as another is paused | The host can tell a stopped process from a stopped machine: SIGCONT ends the gap, and the kernel's count of the thread's looks is the one that the process remembers. That is as good as a seal, for the same minute |
+| A jump of the wall clock stopped a zone | The node asks, and goes on if too few answer |
+| A node that waits needs a status, a word and a way out | After 5 s it starts again in its process, with a lapsed seal. The restart rule then decides, and `status` and `vouch` work as ever |
+
+Writing the model showed two more holes in the first attempt. A peer that has restarted has lost its count of frames, so its answer says nothing. And mates that were resumed together agree, so a node that is asking answers only other zones.
+While it asks, its seal counts as lapsed, or a kill would end the doubt. The questions are `RunWanted`, which `bf22d2d2` answers, so it needs no level.
+
+**Tests.** The model `resumes`, the simulator's `standstills`, and the server's `sentinel`. `so_does_one_that_thaws` is unchanged. The tester's image of a real process is refused, with one zone and with three.
+
+**Cost.** One thread that wakes four times a second, and two more readings of a clock in each turn. After a machine's pause the node turns requests away for 100 ms and a round trip.
+Beside a dead mate, it then waits for that mate or a word if the cluster has one zone, or its zone is cut off. A pause by a cgroup's freezer sends no signal, and counts as the machine's.
+
+## What is left
+
+| the resume is missed if | the history that looks the same | refusing in both would |
+|---|---|---|
+| No clock shows 2 s | It never stopped, or was starved for a moment | Take a round trip to another zone before each vote |
+| Only the wall clock shows it, and too few answer | The clock was set beside a dead mate | Let a wrong clock stop a zone |
+| The mate that voted is dead, and most keepers were cut off from the image until the resume | It was paused beside a dead mate | Make every such pause wait for an operator, in every cluster |
+| The whole machine was saved while the process was stopped, and is resumed within the minute | The process was stopped | Do the same to every stop and restart |

@@ -91,6 +91,6 @@ pub use sync_waits::vote_wait;
 pub use thread_use::ThreadUse;
 pub use time::{Instant, Now, TICK, ms};
 pub use view::{
-    RoomFor, View, facts, has_old_disk, is_shut_out, may_find_detours_late, may_lack_catalog,
-    zone_disks,
+    RoomFor, View, facts, has_far_keepers, has_old_disk, is_shut_out, may_find_detours_late,
+    may_lack_catalog, zone_disks,
 };

@@ -509,3 +509,8 @@ impl Knowledge {
 pub fn is_shut_out(node: NodeId, view: View) -> bool {
     node != view.me().node && view.topology().is_removed(node)
 }
+
+/// Whether this node has keepers, and all are in other zones.
+pub fn has_far_keepers(view: View) -> bool {
+    view.marks().keepers().next().is_some() && !view.marks().keepers().any(|it| view.is_near(it))
+}

@@ -94,10 +94,15 @@ impl<'a> Restart<'a> {
         *self.neighbours().succession_mut() = succession;
     }
 
-    /// What the seal must hold before any more frames leave, if that has changed.
+    /// What the seal must hold before any more frames leave, if that has changed. `host_ms` is the host's
+    /// clock, unless the run may have been overtaken.
     #[inline]
-    pub fn poll_legacy(mut self) -> Option<Vec<u8>> {
-        self.neighbours().succession_mut().poll_legacy()
+    pub fn poll_legacy(mut self, host_ms: Option<u64>, view: View) -> Option<Vec<u8>> {
+        let succession = self.neighbours().succession_mut();
+        // A second start must not make old claims fresh.
+        let may_renew = succession.is_fresh() || view.standing() == Standing::Current;
+        succession.stamp(host_ms.filter(|_| may_renew));
+        succession.poll_legacy()
     }
 
     /// Notes for the next run where this one has caught up. It looks at no partition.

@@ -31,6 +31,8 @@ impl Engine {
             mended: Vec::new(),
             is_new: false,
             is_adopted: false,
+            host_ms: 0,
+            may_have_moved: false,
             last_seal: Default::default(),
             reader: Arc::new(self.clone()),
             records: Records::default(),

@@ -6,7 +6,8 @@ use std::time::Duration;
 
 use edgeward_node::{
     Client, Descriptor, Frame, Incarnation, Instant, Member, Node, Now, PageRead, PageReadResult,
-    Phase, Request, Room, Ruling, SATURATED_US, Settings, ThreadUse, Ticket, Trace,
+    Phase, Request, Room, Ruling, SATURATED_US, Settings, Standstill, ThreadUse, Ticket, Trace,
+    has_settled, must_start_again,
 };
 use edgeward_paxos::{PartitionId, Record};
 use edgeward_storage::simulated::Drive;
@@ -44,6 +45,10 @@ pub(crate) struct Machine {
     pub(crate) hides_rollback: bool,
     /// Whether an operator has vouched for its disk, which holds for one start.
     pub(crate) is_adopted: bool,
+    /// Whether its volume has yet to settle on this host.
+    pub(crate) is_new_host: bool,
+    /// Whether its next pause is one of the whole machine.
+    pub(crate) pauses_whole: bool,
     /// The size of all frames with a snapshot's pages that it has sent, and that were not lost.
     pub(crate) pages_sent_bytes: u64,
 }
@@ -65,6 +70,7 @@ pub(crate) struct Process {
     has_thawed: bool,
     last_appended: Lsn,
     flush_at: Micros,
+    flushed_at: Micros,
     /// When it last flushed, and how often at that time.
     flushes: (Micros, u32),
     check_invariants_at: Micros,
@@ -144,6 +150,8 @@ impl Machine {
             interrupted: None,
             hides_rollback: false,
             is_adopted: false,
+            is_new_host: false,
+            pauses_whole: false,
             pages_sent_bytes: 0,
         }
     }
@@ -213,6 +221,7 @@ impl Cluster {
     /// Wakes a paused process. Each source keeps its order, but a server reads its sockets in any
     /// order, so a client's request may be taken before a frame that came long before it.
     pub(crate) fn resume(&mut self, id: NodeId) {
+        let is_whole = std::mem::take(&mut self.machines[id.index()].pauses_whole);
         let Some(process) = &mut self.machines[id.index()].process else { return };
         if self.dice.per_mille(self.plan.weather.reordered_pauses) {
             let mut turns = BTreeMap::new();
@@ -223,6 +232,10 @@ impl Cluster {
                 |input: &Input| *turns.entry(input.source()).or_insert_with(|| self.dice.any());
             process.inbox.sort_by_cached_key(turn);
         }
+        let length = Duration::from_micros(self.agenda.now() - process.flushed_at);
+        let standstill =
+            if is_whole { Standstill::Unexplained } else { Standstill::Signalled(length) };
+        process.inbox.insert(0, Input::Ruling(Ruling::StoodStill(standstill)));
         self.flush_within(id, 0);
     }
 
@@ -233,6 +246,7 @@ impl Cluster {
         let (member, process) = (machine.member, machine.process.take().expect("it runs"));
         let drive = std::mem::replace(&mut machine.drive, copy);
         let unsynced = self.checks.durability.unsynced(member);
+        machine.is_new_host = true;
         machine.frozen = Some(Frozen { member, process, drive, unsynced });
     }
 
@@ -346,6 +360,8 @@ impl Cluster {
         (machine.member, machine.runs) = (member, machine.runs + 1);
         recovered.is_new = member.incarnation.0 == fresh;
         recovered.is_adopted = std::mem::take(&mut machine.is_adopted);
+        (recovered.host_ms, recovered.may_have_moved) =
+            (self.agenda.now() / MS, machine.is_new_host);
         let sealed = machine.drive.seal(&mut log).ok();
         let (seal, last_seal) = sealed.unzip();
         let is_shown = |it: &LastSeal| *it != LastSeal::Behind || !machine.hides_rollback;
@@ -374,6 +390,7 @@ impl Cluster {
             has_thawed: false,
             last_appended,
             flush_at: Micros::MAX,
+            flushed_at: started,
             flushes: (started, 0),
             check_invariants_at: started,
             measured: (started, 0),
@@ -467,8 +484,11 @@ impl Cluster {
         self.check_time(id, now)?;
         self.drain_reports(id)?;
         self.drain_disk_work(id);
+        let host_ms = self.agenda.now() / MS;
+        self.running(id).flushed_at = self.agenda.now();
+        self.machines[id.index()].is_new_host &= !has_settled(&self.running(id).node);
         if let Process { node, seal: Some(seal), .. } = self.running(id)
-            && let Some(Err(error)) = node.poll_legacy().map(|it| seal.bequeath(&it))
+            && let Some(Err(error)) = node.poll_legacy(host_ms).map(|it| seal.bequeath(&it))
         {
             return self.handle_disk_error(id, &error);
         }
@@ -598,6 +618,11 @@ impl Cluster {
         let was_asked_to_leave = self.faults.has(id, Harm::Leave);
         let process = self.running(id);
         match process.node.phase().clone() {
+            _ if must_start_again(&process.node) && process.node.disk_error().is_none() => {
+                say!(self, "{id} starts again, since too few have answered");
+                self.crash(id, false);
+                Ok(())
+            }
             Phase::Serving if !process.has_served => {
                 process.has_served = true;
                 say!(self, "{id} serves");

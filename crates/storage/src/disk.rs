@@ -34,6 +34,10 @@ pub struct Recovered {
     pub lacks_founding: bool,
     /// What the caller found as it sealed the disk for this run.
     pub last_seal: LastSeal,
+    /// The host's boot clock as it did so.
+    pub host_ms: u64,
+    /// Whether the caller lacks a record that the volume has [settled](crate::Seal::settle) on this host.
+    pub may_have_moved: bool,
     /// How much room it has, if the caller has measured that.
     pub free_bytes: Option<u64>,
     /// The saved state.
@@ -151,6 +155,8 @@ impl Verified {
             label,
             is_new: false,
             is_adopted: false,
+            host_ms: 0,
+            may_have_moved: false,
             lacks_founding: false,
             last_seal: LastSeal::Missing,
             free_bytes: None,

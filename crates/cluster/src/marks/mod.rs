@@ -325,6 +325,16 @@ impl Marks {
         silent.map(|it| it.node).filter(|_| self.standing == Standing::Unknown).collect()
     }
 
+    /// Its keepers.
+    pub fn keepers(&self) -> impl Iterator<Item = NodeId> {
+        self.keepers.iter().map(|it| it.node)
+    }
+
+    /// Whether those that pass the `test` include one of every quorum that has taken a listing.
+    pub fn has_most_keepers(&self, test: impl Fn(NodeId) -> bool) -> bool {
+        self.keepers().filter(|it| test(*it)).count() >= claiming_quorum(self.keepers.len())
+    }
+
     /// Whether as many keepers have answered this run as a listing needs.
     pub fn has_heard_keepers(&self) -> bool {
         let heard = self.keepers.iter().filter(|it| it.answer.is_some());

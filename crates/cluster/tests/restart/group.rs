@@ -108,8 +108,6 @@ struct Member {
     mark: Option<(u8, bool)>,
     /// On its host, and on the other.
     seals: [Option<Seal>; 2],
-    /// The runs that an operator has vouched for, if there are seals.
-    vouched: Set,
     frozen: Option<(u8, Run)>,
     /// The number under which that has gone on.
     thawed: Set,
@@ -135,8 +133,6 @@ pub(crate) struct World {
     is_proposed: bool,
     /// Whether a quorum's runs have ever all denied the decision. Votes for it may still be on their way.
     is_denied: bool,
-    /// Whether a mate has attested a seal, never having met a later run that was vouched for on another host.
-    pub(crate) has_hidden_run: bool,
 }
 
 fn one(index: impl Into<usize>) -> Set {
@@ -353,7 +349,7 @@ impl World {
         member.run = Run { is_vouched: true, met: [rules.has_seals.into(); SEALED], ..member.run };
         member.stand(Standing::Current);
         let members = each(rules.all()).map(|_| member).collect();
-        Self { members, is_proposed: false, is_denied: false, has_hidden_run: false }.settled(rules)
+        Self { members, is_proposed: false, is_denied: false }.settled(rules)
     }
 
     pub(crate) fn steps(&self, rules: &Rules, steps: &mut Vec<Step>) {
@@ -501,7 +497,13 @@ impl World {
             Fault::Expose => return member.stand(Standing::Old),
             Fault::Vouch => {
                 member.run.is_vouched = true;
-                member.vouched |= one_if(member.number.into(), rules.has_seals);
+                // With a record, the claims of a seal that has lapsed still count.
+                if !rules.has_record && !rules.makes(Mistake::VouchingBeforeLapse) {
+                    member.seals[1].iter_mut().for_each(|seal| seal.line = 0);
+                }
+                if rules.makes(Mistake::VouchingUnlisted) {
+                    return member.run.standing = Standing::Current;
+                }
                 return member.stand(Standing::Current);
             }
             Fault::LoseDisk => {
@@ -552,7 +554,6 @@ impl World {
             let attests = attests(met, run.line, rules);
             run.attesters |= one_if(from, attests);
             let first = each(run.line).next().map_or(0, one);
-            self.has_hidden_run |= attests && asker.vouched & !asker.disk().runs > first;
             run.firsthand |=
                 one_if(from, attests && rules.f_d > 1 && reporter.run.met[to] & first != 0);
             self.members[from].run.met[to] |= one(asker.number);

@@ -23,7 +23,7 @@ pub(crate) enum Fault {
     /// The copy stops, and the frozen run goes on. It gets a new number, since mates meet it later.
     Thaw,
     LoseDisk,
-    /// An operator says, truly, that the disk has never gone back.
+    /// An operator says, truly, that the disk has never gone back. The word takes effect once the volume has settled.
     Vouch,
     /// A peer's watermark shows that it has.
     Expose,
@@ -63,6 +63,8 @@ pub(crate) enum Mistake {
     NotLoggingSupersededRun,
     NotLoggingFirstRun,
     IgnoringPredecessors,
+    VouchingBeforeLapse,
+    VouchingUnlisted,
 }
 
 #[derive(Clone, Copy)]

@@ -57,6 +57,7 @@ const FIVE_SEALS: Rules = Rules {
 };
 const VOUCHED_SEALS: Rules =
     Rules { faults: &[Fault::PowerCut, Fault::PutBack, Fault::ChangeHost, Fault::Vouch], ..SEALS };
+const VOUCHED_AND_LISTED: Rules = Rules { victims: &[0], has_record: true, ..VOUCHED_SEALS };
 const CRASHES: Rules = Rules { faults: &[Fault::Crash], most_faults: 3, ..SEALED_VOTERS };
 const UNDER_SEALS: Rules =
     Rules { faults: &[Fault::PutBack], has_verdicts: true, most_faults: 3, ..SEALED_VOTERS };
@@ -107,8 +108,9 @@ fn seals_are_lost_and_left_behind_on_other_hosts() {
 }
 
 #[test]
-fn only_a_hidden_run_that_was_vouched_for_defeats_a_seal() {
+fn no_run_that_was_vouched_for_hides_behind_a_seal() {
     check(VOUCHED_SEALS);
+    check(VOUCHED_AND_LISTED);
 }
 
 #[test]
@@ -197,6 +199,8 @@ fn each_planted_mistake_breaks_a_property() {
         (Mistake::OnlyLoggingMismatch, UNDER_SEALS, KEEPS_SEALED),
         (Mistake::TakingBackSupersededRun, FROZEN, KEEPS_ALL),
         (Mistake::NotLoggingSupersededRun, FROZEN, KEEPS_ALL),
+        (Mistake::VouchingBeforeLapse, VOUCHED_SEALS, KEEPS_ALL),
+        (Mistake::VouchingUnlisted, VOUCHED_AND_LISTED, KEEPS_ALL),
         (Mistake::IgnoringPredecessors, FROZEN, KEEPS_ALL),
         (Mistake::IgnoringPredecessors, FROZEN_OF_FIVE, KEEPS_ALL),
     ];
@@ -243,7 +247,7 @@ impl Model for Rules {
                 !(it.is_forgotten(rules) && it.is_listed(rules))
             }),
             Property::always(KEEPS_ALL, |rules, (it, _): &State| {
-                !(it.is_forgotten(rules) && it.is_within_f_d(rules)) || it.has_hidden_run
+                !(it.is_forgotten(rules) && it.is_within_f_d(rules))
             }),
             Property::always(RECOVERS, |rules, (it, _): &State| it.recovers(rules)),
             Property::always(ALONE, |rules, (it, _): &State| it.restarts_alone(rules)),
@@ -264,12 +268,6 @@ impl Model for Rules {
             properties.push(Property::always(BESIDE_DEAD, |rules, (it, _): &State| {
                 it.does_without_last(rules)
             }));
-        }
-        if self.has_seals && self.faults.contains(&Fault::Vouch) {
-            properties
-                .push(Property::sometimes("a hidden run loses it", |rules, (it, _): &State| {
-                    it.is_forgotten(rules) && it.is_within_f_d(rules)
-                }));
         }
         properties
     }

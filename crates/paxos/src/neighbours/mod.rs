@@ -21,7 +21,7 @@ use edgeward_topology::NodeId;
 use serde::{Deserialize, Serialize};
 
 use self::predecessors::Predecessors;
-pub use self::seal::{Sighting, Succession};
+pub use self::seal::{SEAL_LAPSES_AFTER, Sighting, Succession};
 use self::stale::Freshness;
 pub use self::standing::{Clearance, Standing};
 use self::statement::{Heard, Statement};

@@ -4,15 +4,24 @@
 //! form a *line*, and each leaves a *claim*: where it had caught up. But the volume may have run elsewhere in
 //! between, and then been put back. **So a claim counts in a group only once enough members *attest* it: since
 //! they saw that run alive, or an earlier one of the line, no run outside the line has asked them for a report.**
-//! Such a stranger cast no vote in the group before f_d + 1 of them had reported to it.
+//! Such a stranger cast no vote in the group before f_d + 1 of them had reported to it, unless an operator vouched for it.
+//!
+//! That word waits until every seal elsewhere has *lapsed*, and for any keepers in other zones. **So the claims of a seal
+//! that has lapsed count only together with such keepers.**
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use edgeward_topology::NodeId;
 use serde::{Deserialize, Serialize};
 
 use crate::{Configuration, Gaps, Member, Sealed};
 
+/// A seal lapses once its run has been gone for so long, by its host's clock.
+pub const SEAL_LAPSES_AFTER: Duration = Duration::from_secs(60);
+const STAMP_EVERY_MS: u64 = 1000;
+/// The stamp of a seal that has lapsed whatever the time.
+const LAPSED: u64 = u64::MAX;
 /// Of its own line, and of each neighbour.
 const RUNS_KEPT: usize = 16;
 /// A release that changes [`Legacy`] changes this, and does without the seals of the last.
@@ -65,19 +74,49 @@ pub struct Succession {
     legacy: Legacy,
     attestations: BTreeMap<NodeId, Attestation>,
     unsynced: Option<(Gaps, u64)>,
+    /// When the line was last known to be the only one that runs, by the host's clock. It follows the legacy.
+    stamp_ms: Option<u64>,
+    /// Whether it has claims from a seal that had lapsed.
+    has_lapsed: bool,
     has_changed: bool,
 }
 
 impl Succession {
     /// Begins `run`, with the legacy of a seal that its disk matches, if there is one.
     pub fn new(run: u32, sealed: Option<&[u8]>) -> Self {
-        let decoded = sealed.and_then(|it| postcard::from_bytes(it.strip_prefix(&[FORMAT])?).ok());
-        let mut legacy: Legacy = decoded.unwrap_or_default();
+        let decoded =
+            sealed.and_then(|it| postcard::take_from_bytes(it.strip_prefix(&[FORMAT])?).ok());
+        let (mut legacy, rest): (Legacy, &[u8]) = decoded.unwrap_or_default();
+        let stamp_ms = postcard::from_bytes(rest).ok();
         for sighting in legacy.sightings.values_mut().flatten() {
             sighting.seen = sighting.seen.min(Seen::AliveBefore);
         }
         keep(&mut legacy.line, (run, Gaps::default()));
-        Self { legacy, has_changed: true, ..Self::default() }
+        Self { legacy, stamp_ms, has_changed: true, ..Self::default() }
+    }
+
+    /// Judges the seal's age as the run begins, at `host_ms`. One with no stamp is of a release in which none lapsed.
+    pub fn judge_age(&mut self, host_ms: u64, has_far_keepers: bool) {
+        let age = |stamp_ms| host_ms.checked_sub(stamp_ms).map(Duration::from_millis);
+        self.has_lapsed =
+            self.stamp_ms.is_some_and(|it| age(it).is_none_or(|age| age >= SEAL_LAPSES_AFTER));
+        if self.has_lapsed && !has_far_keepers {
+            self.disown();
+        }
+    }
+
+    /// Whether no run that an operator vouched for can have voted since its claims were made.
+    pub fn is_fresh(&self) -> bool {
+        !self.has_lapsed
+    }
+
+    /// The run is alive at `host_ms`. With `None` it may have been overtaken, so its seal is to count as lapsed.
+    #[inline]
+    pub fn stamp(&mut self, host_ms: Option<u64>) {
+        let stamp_ms = host_ms.unwrap_or(LAPSED);
+        if self.stamp_ms.is_none_or(|it| it.abs_diff(stamp_ms) >= STAMP_EVERY_MS) {
+            (self.stamp_ms, self.has_changed) = (Some(stamp_ms), !self.legacy.line.is_empty());
+        }
     }
 
     /// The last runs of its line, and then itself.
@@ -88,7 +127,10 @@ impl Succession {
     /// What the seal must hold before any more messages leave, if that has changed.
     #[inline]
     pub fn poll_legacy(&mut self) -> Option<Vec<u8>> {
-        let encode = || postcard::to_extend(&self.legacy, vec![FORMAT]);
+        let encode = || {
+            let legacy = postcard::to_extend(&self.legacy, vec![FORMAT])?;
+            self.stamp_ms.iter().try_fold(legacy, |bytes, it| postcard::to_extend(it, bytes))
+        };
         std::mem::take(&mut self.has_changed)
             .then(|| encode().expect("writing to memory cannot fail"))
     }
@@ -144,6 +186,7 @@ impl Succession {
         let present = self.legacy.line.pop().map(|(run, _)| (run, Gaps::default()));
         self.legacy.line = present.into_iter().collect();
         (self.unsynced, self.has_changed) = (None, !self.legacy.line.is_empty());
+        self.has_lapsed = false;
     }
 
     /// This run of a neighbour has answered this one, and no later run of it is known.
@@ -253,6 +296,23 @@ mod tests {
     fn nothing_is_claimed_before_it_is_synced() {
         assert!(is_covered(second_run(7), 3, &[FIRSTHAND]));
         assert!(!is_covered(second_run(6), 3, &[FIRSTHAND]));
+    }
+
+    #[test]
+    fn a_seal_that_has_lapsed_keeps_its_claims_only_beside_far_keepers() {
+        let found_at = |stamp_ms, host_ms, has_far_keepers| {
+            let mut first = Succession::new(1, None);
+            (0..2).for_each(|_| first.claim(Gaps::none(), 7, 7));
+            first.stamp(stamp_ms);
+            let mut second = restart(first, 2);
+            second.judge_age(host_ms, has_far_keepers);
+            (second.is_fresh(), is_covered(second, 3, &[FIRSTHAND]))
+        };
+        assert_eq!(found_at(Some(5), 60_004, false), (true, true));
+        for (stamp_ms, host_ms) in [(Some(5), 60_005), (Some(5), 4), (None, 0)] {
+            assert!(!found_at(stamp_ms, host_ms, false).1);
+            assert_eq!(found_at(stamp_ms, host_ms, true), (false, true));
+        }
     }
 
     #[test]

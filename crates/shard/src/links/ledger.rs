@@ -134,6 +134,19 @@ impl Ledger {
         self.sequence = header.sequence.max(if is_same_run { self.sequence } else { 0 });
     }
 
+    /// The same for a frame that is not read.
+    pub(super) fn note_unread(&mut self, header: &Header) {
+        if self.runs.first().is_some_and(|(run, _)| *run == header.run_id) {
+            self.note_sequence(header);
+        }
+    }
+
+    /// What a frame says that has no number, and acknowledges none.
+    pub(super) fn only_sequence(&self) -> Delivery {
+        let known_run_id = self.runs.first().map_or(0, |(run, _)| *run);
+        Delivery { known_run_id, known_sequence: self.sequence, ..Delivery::default() }
+    }
+
     /// A message to or from the peer was dropped on purpose.
     pub(super) fn note_dropped(&mut self) {
         self.has_dropped = true;

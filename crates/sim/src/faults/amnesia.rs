@@ -132,6 +132,7 @@ impl Cluster {
     pub fn change_host(&mut self, node: NodeId, memory: Vec<u8>) -> Vec<u8> {
         say!(self, "{node}'s volume changes its host");
         self.crash(node, false);
+        self.machines[node.index()].is_new_host = true;
         self.machines[node.index()].drive.change_host(memory)
     }
 

@@ -6,7 +6,7 @@ use edgeward_topology::NodeId;
 
 use crate::agenda::{Event, MS};
 use crate::transcript::say;
-use crate::{Cluster, Harm, Rare};
+use crate::{Cluster, Harm, Nodes, Rare};
 
 /// How far a seed has come with the worst order of events.
 pub(super) struct Thaw {
@@ -17,6 +17,11 @@ pub(super) struct Thaw {
 }
 
 impl Cluster {
+    /// Makes the next pause or thaw of these nodes one of their whole machines, which nothing explains to the process.
+    pub fn pause_whole_machines(&mut self, nodes: impl Into<Nodes>) {
+        nodes.into().iter().for_each(|it| self.machines[it.index()].pauses_whole = true);
+    }
+
     /// Freezes a running node, and starts a copy of its volume on a host that has just booted.
     pub fn freeze_and_copy(&mut self, node: NodeId) {
         say!(self, "FAULT {node} freezes, and a copy of its volume starts");

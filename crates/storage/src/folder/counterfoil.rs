@@ -95,17 +95,21 @@ fn write(file: &File, latest: &Mutex<Option<Counterfoil>>) {
 }
 
 /// They share one sector, which no crash tears.
-const BYTES: usize = 24;
+const BYTES: usize = 32;
 
-fn encode(Counterfoil { run, synced }: Counterfoil) -> Vec<u8> {
-    let words = [run, synced.0].map(u64::to_le_bytes);
+fn encode(Counterfoil { run, synced, has_settled }: Counterfoil) -> Vec<u8> {
+    let words = [run, synced.0, has_settled.into()].map(u64::to_le_bytes);
     [words.as_flattened(), &xxh3_64(words.as_flattened()).to_le_bytes()].concat()
 }
 
 fn decode(bytes: &[u8; BYTES]) -> Option<Counterfoil> {
-    let [run, synced, check] =
+    let [run, synced, settled, check] =
         std::array::from_fn(|at| u64::from_le_bytes(bytes.as_chunks().0[at]));
-    (xxh3_64(&bytes[..BYTES - 8]) == check).then_some(Counterfoil { run, synced: Lsn(synced) })
+    (xxh3_64(&bytes[..BYTES - 8]) == check).then_some(Counterfoil {
+        run,
+        synced: Lsn(synced),
+        has_settled: settled != 0,
+    })
 }
 
 #[cfg(test)]
@@ -115,7 +119,7 @@ mod tests {
 
     use super::*;
     use crate::folder::{self, Options, forget_seal, seal};
-    use crate::{Batch, LastSeal};
+    use crate::{Batch, LastSeal, Seal};
 
     /// A volume, and the disks of two hosts.
     struct Site(tempfile::TempDir);
@@ -141,14 +145,18 @@ mod tests {
 
         /// A run that syncs so many batches, and calls `meanwhile` before the last. Its host then reboots.
         fn run(&self, host: &str, batches: u64, meanwhile: impl Fn()) -> LastSeal {
+            self.run_with(host, batches, |_| meanwhile())
+        }
+
+        fn run_with(&self, host: &str, batches: u64, mut meanwhile: impl FnMut(&Seal)) -> LastSeal {
             let (data, host) = (self.path("data"), self.path(host));
             let mut disk = folder::open(&data, 1, 0, 1, Options::default()).unwrap();
             let open = || CounterfoilFile::open(&data, &host).unwrap();
-            let (_, found) = seal(&data, &mut disk.log, 0, Some(open())).unwrap().unwrap();
+            let (seal, found) = seal(&data, &mut disk.log, 0, Some(open())).unwrap().unwrap();
             let (before, mut last) = (open().found, disk.recovered.last);
             for left in (0..batches).rev() {
                 if left == 0 {
-                    meanwhile();
+                    meanwhile(&seal);
                 }
                 let mut batch = Batch::after(last);
                 batch.push(|out| out.push(1));
@@ -217,8 +225,21 @@ mod tests {
     }
 
     #[test]
+    fn a_volume_stays_settled_through_reboots_until_it_runs_elsewhere() {
+        let site = Site::new();
+        let hosts =
+            [("one", false), ("one", true), ("one", true), ("other", false), ("one", false)];
+        for (host, has_settled) in hosts {
+            site.run_with(host, 1, |seal| {
+                assert_eq!(seal.has_settled(), has_settled);
+                seal.settle();
+            });
+        }
+    }
+
+    #[test]
     fn a_damaged_one_says_nothing() {
-        let sound = Counterfoil { run: 7 << 40, synced: Lsn(9) };
+        let sound = Counterfoil { run: 7 << 40, synced: Lsn(9), has_settled: true };
         let bytes = <[u8; BYTES]>::try_from(encode(sound)).unwrap();
         assert_eq!(decode(&bytes), Some(sound));
         for bit in 0..8 * BYTES {

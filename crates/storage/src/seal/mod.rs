@@ -16,6 +16,8 @@
 mod note;
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::{Buf, BufMut};
 use xxhash_rust::xxh3::xxh3_64;
@@ -41,6 +43,7 @@ pub(crate) trait HostMemory: Send + Sync {
 pub(crate) struct Counterfoil {
     pub(crate) run: u64,
     pub(crate) synced: Lsn,
+    pub(crate) has_settled: bool,
 }
 
 /// A place that outlasts a reboot, and is no part of the volume.
@@ -100,9 +103,20 @@ pub struct Seal {
     memory: Arc<dyn HostMemory>,
     disk: Option<Arc<dyn HostDisk>>,
     run: u64,
+    has_settled: Arc<AtomicBool>,
 }
 
 impl Seal {
+    /// Notes, with the next batch, that no seal of the volume on another host counts any more. That holds until it runs elsewhere.
+    pub fn settle(&self) {
+        self.has_settled.store(true, Relaxed);
+    }
+
+    /// Whether this run or an earlier one has noted that.
+    pub fn has_settled(&self) -> bool {
+        self.has_settled.load(Relaxed)
+    }
+
     /// Replaces what the next run is told. A crash meanwhile may leave it nothing.
     pub fn bequeath(&self, legacy: &[u8]) -> Result<(), Error> {
         let mut bytes = words(&[legacy.len() as u64, xxh3_64(legacy)]);
@@ -131,7 +145,9 @@ impl Seal {
             found = LastSeal::Behind;
         }
         let run = note::name_after(sealed, random);
-        let seal = Self { memory, disk, run };
+        let has_settled =
+            counterfoil.is_some_and(|it| it.has_settled && !note.has_left(it.run, MANY_RUNS));
+        let seal = Self { memory, disk, run, has_settled: Arc::new(has_settled.into()) };
         if !matches!(found, LastSeal::Matching(_)) {
             seal.void()?;
         }
@@ -149,7 +165,9 @@ impl Seal {
     }
 
     pub(crate) fn note_synced(&self, last: Lsn) -> Result<(), Error> {
-        self.disk.iter().for_each(|it| it.note(Counterfoil { run: self.run, synced: last }));
+        let counterfoil =
+            Counterfoil { run: self.run, synced: last, has_settled: self.has_settled() };
+        self.disk.iter().for_each(|it| it.note(counterfoil));
         self.memory.write_at(SYNCED_AT, &last.0.to_le_bytes())
     }
 }

@@ -62,6 +62,12 @@ impl Note {
         self.names().first() == Some(&run)
     }
 
+    /// Whether it has been through `run`, and then through one on another host or in another boot.
+    pub(super) fn has_left(&self, run: u64, reach: u64) -> bool {
+        !self.has_missed(run, reach)
+            && self.names().first().is_none_or(|name| name.wrapping_sub(run) >= reach)
+    }
+
     /// A name that is later by less than `reach` stands for `run`, since a start can end between its note and its seal.
     pub(super) fn has_missed(&self, run: u64, reach: u64) -> bool {
         run.is_multiple_of(UNIT)

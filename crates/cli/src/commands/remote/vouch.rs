@@ -13,7 +13,7 @@ use crate::connection::Options;
 
 #[derive(clap::Args)]
 pub(crate) struct Vouch {
-    /// Running nodes, such as n7
+    /// Running nodes, such as n7. One whose volume has just moved to its host goes on waiting for a minute
     #[arg(required = true, value_name = "NODE", value_parser = number)]
     nodes: Vec<u32>,
     /// Vouch even for disks that are known to have gone back, and give up what only they had

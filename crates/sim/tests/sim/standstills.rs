@@ -1,0 +1,127 @@
+//! Pauses of whole machines, which a process cannot tell from being resumed from an image of its memory.
+
+use edgeward_sim::{Cluster, Harm, Nodes, Rare, Violation, Way};
+use edgeward_topology::{NodeId, Tolerance};
+
+use crate::seals::{assert_refuses, assert_serves, settled};
+
+const PAUSE_MS: u64 = 3000;
+
+fn stand_still(cluster: &mut Cluster, nodes: impl Into<Nodes> + Copy) -> Result<(), Violation> {
+    cluster.pause_whole_machines(nodes);
+    cluster.inflict_for(Harm::Pause.on(nodes), PAUSE_MS);
+    cluster.wait(PAUSE_MS)
+}
+
+fn run_of(cluster: &Cluster, node: NodeId) -> u32 {
+    cluster.node(node).expect("it runs").view().runs().own()
+}
+
+fn takes_requests(cluster: &Cluster, node: NodeId) -> bool {
+    cluster.node(node).expect("it runs").takes_requests()
+}
+
+#[test]
+fn a_machine_that_has_stood_still_goes_on_after_one_round_trip() -> Result<(), Violation> {
+    let beside_dead = [[1, 4, 2], [2, 3, 1], [3, 3, 1]].map(|it| (it, true));
+    for (shape, has_dead_mate) in
+        [([1, 3, 1], false), ([3, 3, 1], false)].into_iter().chain(beside_dead)
+    {
+        let (mut cluster, [leader, frozen, mate]) = settled(shape, Tolerance::LOCAL)?;
+        if has_dead_mate {
+            cluster.inflict(Harm::PowerCut.on(mate));
+        }
+        let run = run_of(&cluster, frozen);
+        stand_still(&mut cluster, frozen)?;
+        cluster.wait(if has_dead_mate { 400 } else { 50 })?;
+        assert!(takes_requests(&cluster, frozen), "{shape:?}");
+        assert_serves(&mut cluster, leader)?;
+        assert_eq!(run_of(&cluster, frozen), run);
+        cluster.finish()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn so_do_all_machines_at_once() -> Result<(), Violation> {
+    for shape in [[1, 3, 1], [2, 3, 1], [3, 3, 1]] {
+        let (mut cluster, [leader, ..]) = settled(shape, Tolerance::LOCAL)?;
+        let (all, run) = (cluster.all(), run_of(&cluster, leader));
+        stand_still(&mut cluster, all)?;
+        cluster.wait(1000)?;
+        assert!(all.iter().all(|it| takes_requests(&cluster, it)), "{shape:?}");
+        assert_serves(&mut cluster, leader)?;
+        assert_eq!(run_of(&cluster, leader), run);
+        cluster.finish()?;
+    }
+    Ok(())
+}
+
+/// The dead mate alone would know of a run that went on from an image. A restart changes nothing.
+#[test]
+fn one_that_hears_neither_a_mate_nor_other_zones_waits_for_them_or_a_word() -> Result<(), Violation>
+{
+    for (shape, is_killed) in [([1, 3, 1], false), ([1, 3, 1], true), ([3, 3, 1], false)] {
+        let (mut cluster, [frozen, mate, dead]) = settled(shape, Tolerance::LOCAL)?;
+        let home = cluster.zone(cluster.zone_of(frozen));
+        cluster.inflict(Harm::Cut(cluster.all() - home, Way::Both).on(home));
+        cluster.inflict(Harm::PowerCut.on(dead));
+        stand_still(&mut cluster, frozen)?;
+        assert!(cluster.try_put(frozen, 0)?.is_err());
+        if is_killed {
+            cluster.inflict_for(Harm::Kill.on(frozen), 100);
+        }
+        assert_refuses(&mut cluster, Nodes::from(frozen) | mate)?;
+        cluster.vouch(frozen)?;
+        assert_serves(&mut cluster, mate)?;
+        cluster.heal();
+        cluster.finish()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn mates_that_stood_still_together_are_no_witnesses_for_each_other() -> Result<(), Violation> {
+    let (mut cluster, [leader, ..]) = settled([3, 3, 1], Tolerance::LOCAL)?;
+    let home = cluster.zone(cluster.zone_of(leader));
+    cluster.inflict(Harm::Cut(cluster.all() - home, Way::Both).on(home));
+    stand_still(&mut cluster, home)?;
+    assert!(cluster.try_put(leader, 0)?.is_err());
+    assert_refuses(&mut cluster, home)?;
+    cluster.heal();
+    assert_serves(&mut cluster, leader)?;
+    cluster.finish()
+}
+
+#[test]
+fn nor_is_one_that_has_restarted_meanwhile() -> Result<(), Violation> {
+    let (mut cluster, [leader, frozen, restarted]) = settled([1, 3, 1], Tolerance::LOCAL)?;
+    let run = run_of(&cluster, frozen);
+    cluster.inflict_for(Harm::Kill.on(restarted), 500);
+    stand_still(&mut cluster, frozen)?;
+    cluster.wait(3000)?;
+    assert_serves(&mut cluster, leader)?;
+    assert_ne!(run_of(&cluster, frozen), run);
+    cluster.finish()
+}
+
+/// The copy is vouched for, and writes with a mate that then dies. The other mate has heard nothing of it.
+#[test]
+fn a_process_that_thaws_after_a_word_for_its_copy_does_not_serve() -> Result<(), Violation> {
+    for shape in [[1, 3, 1], [3, 3, 1]] {
+        let (mut cluster, [frozen, mate, witness]) = settled(shape, Tolerance::LOCAL)?;
+        cluster.isolate(witness);
+        cluster.freeze_and_copy(frozen);
+        cluster.wait(3000)?;
+        cluster.vouch(frozen)?;
+        cluster.wait(60_000)?;
+        assert_serves(&mut cluster, mate)?;
+        cluster.inflict(Harm::Kill.on(mate));
+        cluster.thaw(frozen);
+        cluster.heal();
+        cluster.inflict(Harm::PowerCut.on(mate));
+        assert_refuses(&mut cluster, witness.into())?;
+        assert_eq!(cluster.tally().get(Rare::Superseded), u64::from(shape[0] > 1));
+    }
+    Ok(())
+}
