@@ -199,6 +199,7 @@ impl Reports {
             }
             if view.now() >= progress.ask_at {
                 progress.ask(*node, era, traffic, view);
+                progress.name_futile_runs(*node, neighbours, traffic, view);
             }
         }
         for node in neighbours.unconfirmed() {
@@ -460,6 +461,21 @@ impl Progress {
             *patience = (*patience * 3 / 2).clamp(timeouts::ASK_AGAIN, SLOWEST);
             *due = view.now() + *patience;
             traffic.send(node, PeerMessage::AliveWanted(moment), view);
+        }
+    }
+
+    fn name_futile_runs(
+        &self,
+        to: NodeId,
+        neighbours: &mut Neighbours,
+        traffic: &mut Traffic,
+        view: View,
+    ) {
+        if self.reported.is_none()
+            && (view.is_neighbour(to) && view.catalog().level >= Level::FIFTH)
+            && let Some(runs) = neighbours.succession_mut().futile_runs()
+        {
+            traffic.send(to, PeerMessage::FutileRuns(runs), view);
         }
     }
 

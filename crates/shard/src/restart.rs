@@ -35,6 +35,11 @@ impl<'a> Restart<'a> {
         }
     }
 
+    /// It has named the runs that have ended since its last that had caught up.
+    pub fn on_futile_runs(mut self, header: &Header, runs: &[u32]) {
+        self.neighbours().succession_mut().on_futile_runs((header.from.node, header.run_id), runs);
+    }
+
     /// Answers that question, now that the asker's other runs are superseded.
     pub fn report(mut self, header: &Header, question: ReportQuestion, view: View) {
         if self.reports.admit_question(header, question, view) {

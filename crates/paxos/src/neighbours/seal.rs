@@ -8,6 +8,9 @@
 //!
 //! That word waits until every seal elsewhere has *lapsed*, and for any keepers in other zones. **So the claims of a seal
 //! that has lapsed count only together with such keepers.**
+//!
+//! A run that claims less than an earlier one is *futile*, as on a full disk. **No number of those pushes the best claim
+//! out of the line, nor its run out of a neighbour's sightings.**
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -22,8 +25,10 @@ pub const SEAL_LAPSES_AFTER: Duration = Duration::from_secs(60);
 const STAMP_EVERY_MS: u64 = 1000;
 /// The stamp of a seal that has lapsed whatever the time.
 const LAPSED: u64 = u64::MAX;
-/// Of its own line, and of each neighbour.
+/// Of its own line, up to the best claim. A neighbour's sightings have room for as many futile ones too.
 const RUNS_KEPT: usize = 16;
+/// Of its own line, after that. One that was forgotten is a stranger, if a neighbour has seen none of these since.
+const FUTILE_RUNS_KEPT: usize = 256;
 /// A release that changes [`Legacy`] changes this, and does without the seals of the last.
 const FORMAT: u8 = 1;
 
@@ -91,8 +96,12 @@ impl Succession {
         for sighting in legacy.sightings.values_mut().flatten() {
             sighting.seen = sighting.seen.min(Seen::AliveBefore);
         }
-        keep(&mut legacy.line, (run, Gaps::default()));
-        Self { legacy, stamp_ms, has_changed: true, ..Self::default() }
+        legacy.line.push((run, Gaps::default()));
+        let mut this = Self { legacy, stamp_ms, has_changed: true, ..Self::default() };
+        let (first, line) = (this.first_futile(), &mut this.legacy.line);
+        line.drain(first..line.len().saturating_sub(FUTILE_RUNS_KEPT).max(first));
+        line.drain(..first.saturating_sub(RUNS_KEPT));
+        this
     }
 
     /// Judges the seal's age as the run begins, at `host_ms`. One with no stamp is of a release in which none lapsed.
@@ -155,6 +164,24 @@ impl Succession {
     /// A run of a neighbour is about to be sent a report.
     pub fn on_asked(&mut self, node: NodeId, run: u32) {
         self.see(node, Sighting { run, seen: Seen::Asking });
+    }
+
+    /// Its futile runs and itself, if those are so many that a neighbour must be told.
+    pub fn futile_runs(&self) -> Option<Vec<u32>> {
+        let runs = Vec::from_iter(self.line().skip(self.first_futile()));
+        (runs.len() > RUNS_KEPT).then_some(runs)
+    }
+
+    /// A neighbour's `run` has named its [futile runs](Self::futile_runs). Any line that has `run` has those too, and
+    /// to any other it is a stranger itself, so its sighting stands for theirs.
+    pub fn on_futile_runs(&mut self, (node, run): (NodeId, u32), futile: &[u32]) {
+        let is_last = |all: &&mut Vec<Sighting>| all.last().is_some_and(|it| it.run == run);
+        if let Some(sightings) = self.legacy.sightings.get_mut(&node).filter(is_last) {
+            let other = sightings.iter().rposition(|it| !futile.contains(&it.run));
+            let first = other.map_or(0, |at| at + 1);
+            let last = sightings.len().saturating_sub(RUNS_KEPT).max(first);
+            self.has_changed |= sightings.drain(first..last).len() > 0;
+        }
     }
 
     /// What goes with each report to `node`.
@@ -233,12 +260,20 @@ impl Succession {
 
     /// Its best earlier claim, and which of its `neighbours` have not attested that.
     pub(super) fn sealed(&self, neighbours: &BTreeSet<NodeId>) -> Option<Sealed> {
-        let best = self.earlier_claims().min_by_key(|(_, claim)| claim.count());
-        best.map(|(at, claim)| {
+        self.best_claim().map(|(at, claim)| {
             let attests = |node| self.attestations.get(&node).is_some_and(|it| it.since <= at);
             let unattested = Gaps::of(neighbours.iter().copied().filter(|it| !attests(*it)));
             Sealed { claim: claim.clone(), unattested }
         })
+    }
+
+    /// The latest of the earlier ones with the fewest gaps.
+    fn best_claim(&self) -> Option<(usize, &Gaps)> {
+        self.earlier_claims().min_by_key(|(_, claim)| claim.count())
+    }
+
+    fn first_futile(&self) -> usize {
+        self.best_claim().map_or(0, |(at, _)| at + 1)
     }
 
     fn earlier_claims(&self) -> impl Iterator<Item = (usize, &Gaps)> {
@@ -253,15 +288,11 @@ impl Succession {
         match sightings.last_mut().filter(|last| last.run == sighting.run) {
             Some(last) if last.seen >= sighting.seen => return,
             Some(last) => *last = sighting,
-            None => keep(sightings, sighting),
+            None => sightings.push(sighting),
         }
+        sightings.drain(..sightings.len().saturating_sub(2 * RUNS_KEPT));
         self.has_changed = true;
     }
-}
-
-fn keep<T>(runs: &mut Vec<T>, run: T) {
-    runs.drain(..runs.len().saturating_sub(RUNS_KEPT - 1));
-    runs.push(run);
 }
 
 #[cfg(test)]
@@ -296,6 +327,36 @@ mod tests {
     fn nothing_is_claimed_before_it_is_synced() {
         assert!(is_covered(second_run(7), 3, &[FIRSTHAND]));
         assert!(!is_covered(second_run(6), 3, &[FIRSTHAND]));
+    }
+
+    /// Whether a mate attests run 1 after `count` futile runs, of which it hears those that `are_heard`. A stranger asks it
+    /// before the run `interrupted`.
+    fn outlasts(count: u32, are_heard: fn(u32) -> bool, interrupted: u32) -> bool {
+        let (me, mut mate, mut it) = (NodeId(0), Succession::new(0, None), second_run(7));
+        mate.on_alive(me, 1);
+        for run in 3..=count + 2 {
+            it = restart(it, run);
+            (run == interrupted).then(|| mate.on_asked(me, u32::MAX));
+            if are_heard(run) || run == count + 2 {
+                mate.on_asked(me, run);
+                mate.on_futile_runs((me, run), &it.futile_runs().unwrap_or_default());
+            }
+            assert!(it.line().count() <= RUNS_KEPT + FUTILE_RUNS_KEPT);
+        }
+        let said = Vec::from_iter(mate.sightings_of(me).iter().map(|it| (it.run, it.seen)));
+        is_covered(it, 3, &[&said])
+    }
+
+    #[test]
+    fn futile_runs_neither_push_a_claim_out_nor_hide_a_stranger() {
+        for are_heard in [|_| true, |_| false, |run| run % 7 == 0] {
+            for count in [1, 15, 16, 17, 31, 32, 33, 255, 256, 257, 600] {
+                assert!(outlasts(count, are_heard, 0), "after {count}");
+                for interrupted in [3, count / 2 + 3, count + 2] {
+                    assert!(!outlasts(count, are_heard, interrupted), "{interrupted} of {count}");
+                }
+            }
+        }
     }
 
     #[test]

@@ -124,6 +124,8 @@ pub enum PeerMessage {
     Handover(PartitionId, Box<Handover>),
     /// Many partitions' Confirms, or their answers. It needs level 4.
     Rounds(Rounds),
+    /// Follows `ReportWanted`, if the sender's seal has many runs since the last that had caught up. It needs level 5.
+    FutileRuns(Vec<u32>),
 }
 
 /// A point in the snapshots that one node sends to another.
@@ -171,6 +173,7 @@ impl PeerMessage {
                 | Self::ReportWanted(..)
                 | Self::Reports(_)
                 | Self::Sealed(_)
+                | Self::FutileRuns(_)
                 | Self::AliveWanted(_)
                 | Self::Alive { .. }
                 | Self::Runs { .. }
