@@ -344,6 +344,9 @@ Calls that did not end, and watches that stopped.
 - [A thawed node answered a quarter of a timeout late](a-quarter-after-a-freeze.md): that much always remained.
 - [A partition did not follow a writer whose node was starved](a-writer-on-a-starved-node.md): no other site of that zone was tried.
 - [A write gave up before a late detour was found](a-late-detour.md): a zone was taken for dark after a second, however starved the relays were.
+- [Futile runs pushed a seal's claim out](futile-runs-that-pushed-a-claim-out.md), so a node whose disk had been full waited for a dead mate.
+- [A repair took a node that was known to be dead](a-dead-recruit.md).
+- [Errors did not say what was awaited](errors-that-named-no-wait.md).
 - [Two bursts were taken for excess load](two-bursts.md), and a test that needs its cores.
 - [A short burst was taken for excess load](short-bursts.md): its half second was counted in whole periods.
 

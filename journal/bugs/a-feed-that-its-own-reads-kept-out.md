@@ -10,4 +10,6 @@
 
 **Test.** `feeding::its_own_reads_do_not_keep_it_from_asking_again`.
 
+Seed 600000136, whose writes were refused as `overloaded` after the faults had ended, had the same cause. It passes now.
+
 **Cost.** None that we know of.

@@ -28,6 +28,8 @@ pub const DESCRIPTORS: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/descrip
 
 /// The [`NodeStatus::phase_detail`] of a node whose disk lacks what it once had.
 pub const GONE_BACK: &str = "the disk has gone back";
+/// The same, of a serving node whose votes cannot take a partition to another zone.
+pub const LACKS_KEEPERS: &str = "most of its keepers are down";
 
 /// Whether this is the name of a partition that lists issued names. Clients cannot write to it.
 pub fn is_registry(partition: &[u8]) -> bool {

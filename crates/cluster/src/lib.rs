@@ -77,8 +77,8 @@ pub use placement::{
     Demand, Placer, Profile, Quota, Rule, SATURATED_US, SETTLE, Target, Wish, alarm_doubted_until,
     first_floor, first_successor, founding_floors, has_just_returned, is_disk_lost, is_lost,
     is_repair_urgent, lacks_memory, may_be_false_alarm, place, registrars, regroup, shares_host,
-    successors, too_few_nodes, unavailable, wakes_far_later, with_enough_voters,
-    without_unreported_disks,
+    successors, too_few_nodes, unavailable, unavailable_since_start, unavailable_to_move,
+    wakes_far_later, with_enough_voters, without_unreported_disks,
 };
 pub use report::{
     AtRisk, Event, LARGE_BYTES, LiveIntents, MemoryUse, Outliers, PeerStatus, Phase, RANKED, Rates,

@@ -130,6 +130,8 @@ pub struct Outliers {
     pub slow_zones: Vec<String>,
     /// See [`crate::AgreedTime::refused_jump`].
     pub refused_jump: Option<(i64, u64)>,
+    /// Whether most of its keepers are down, so that its votes cannot take a partition to another zone.
+    pub lacks_keepers: bool,
 }
 
 /// What a node uses of the larger shares of its memory budget.

@@ -472,7 +472,7 @@ pub enum Failure {
     Overloaded,
     #[error("the node is starting, stopping, or has a stalled disk: try another")]
     NotServing,
-    #[error("the partition has no reachable leader: {0}")]
+    #[error("the partition is unavailable: {0}")]
     Unavailable(String),
     #[error("no answer came in time, so the write may or may not apply: retry with the same ID")]
     TimedOut,

@@ -15,7 +15,7 @@ namespace Edgeward
         /// <summary>The node is starting, stopping, or has a stalled disk.</summary>
         NotServing = 2,
 
-        /// <summary>The partition has no reachable leader.</summary>
+        /// <summary>The partition cannot serve now. The message says what it waits for.</summary>
         Unavailable = 3,
 
         /// <summary>No answer came in time.</summary>

@@ -176,7 +176,7 @@ const (
 	Reason_REASON_OVERLOADED Reason = 1
 	// UNAVAILABLE. The node is starting, stopping, or has a stalled disk. Try another.
 	Reason_REASON_NOT_SERVING Reason = 2
-	// UNAVAILABLE. The partition has no reachable leader.
+	// UNAVAILABLE. The partition cannot serve now. The message says what it waits for.
 	Reason_REASON_UNAVAILABLE Reason = 3
 	// DEADLINE_EXCEEDED.
 	Reason_REASON_TIMED_OUT Reason = 4

@@ -21,7 +21,8 @@ use crate::heirs::is_directory_local;
 use crate::requests::{DirectoryRequest, ReplyTo};
 use crate::traffic::Traffic;
 
-pub(super) const UNREACHABLE: &str = "the directory cannot be reached";
+pub(super) const UNREACHABLE: &str =
+    "the directory cannot be reached. If that lasts, see `edgeward status`";
 
 pub(super) fn look_up(
     kind: DirectoryRequest,

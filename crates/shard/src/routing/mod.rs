@@ -18,6 +18,7 @@ mod hints;
 mod inquiries;
 pub(crate) mod left_behind;
 mod locator;
+mod overdue;
 mod own_records;
 mod recheck;
 mod sealed;
@@ -31,8 +32,8 @@ use edgeward_partition::{DirectoryTask, Input, Partition, RequestKey};
 use edgeward_paxos::PartitionId;
 use edgeward_schema::issued::IssuedName;
 use edgeward_schema::{
-    Address, Answer, Descriptor, Failure, Fate, Hint, Level, Operation, Outcome, Reply, Request,
-    Response, SYSTEM_KEYSPACE, Stage,
+    Address, Answer, Descriptor, Failure, Fate, Hint, Operation, Outcome, Reply, Request, Response,
+    SYSTEM_KEYSPACE, Stage,
 };
 use edgeward_topology::NodeId;
 use rustc_hash::FxHashMap;
@@ -250,7 +251,7 @@ impl Router {
     }
 
     /// Fails the requests whose time would be up by the next tick, and routes those that have rested.
-    pub(crate) fn on_tick(&mut self, traffic: &mut Traffic, view: View) {
+    pub(crate) fn on_tick(&mut self, partitions: &Partitions, traffic: &mut Traffic, view: View) {
         let (now, is_late) =
             (view.now(), |pending: &PendingRequest| pending.deadline() < view.now() + TICK);
         let before = view.at(std::mem::replace(&mut self.ticked_at, now));
@@ -266,7 +267,9 @@ impl Router {
         };
         for key in traffic.requests().select(is_due) {
             if is_late(&traffic.requests()[key]) {
-                traffic.fail(key, why_late(&traffic.requests()[key], view), view);
+                let hints = self.locator.hints();
+                let failure = overdue::why(&traffic.requests()[key], hints, partitions, view);
+                traffic.fail(key, failure, view);
             } else {
                 traffic.requests_mut().reroute(key);
             }
@@ -680,13 +683,5 @@ fn is_final(failure: &Failure) -> bool {
         Failure::Rejected(_) | Failure::RequestIdFromFuture => true,
         Failure::InDoubt(failure) => is_final(failure),
         _ => failure.fate() == Fate::Refused,
-    }
-}
-
-fn why_late(pending: &PendingRequest, view: View) -> Failure {
-    let is_understood = pending.forwarder().is_none() || view.catalog().level >= Level::FOURTH;
-    match pending.is_contended() && is_understood {
-        true => Failure::Contended,
-        false => Failure::Unavailable("none was found in time".into()),
     }
 }

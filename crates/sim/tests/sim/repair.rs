@@ -248,3 +248,23 @@ fn a_disk_is_replaced_although_other_nodes_keep_restarting_and_pausing() -> Resu
     assert!(has_replaced(&cluster, 0, wiped));
     cluster.finish()
 }
+
+#[test]
+fn a_lost_disk_is_replaced_by_its_nodes_next_and_never_by_a_dead_node() -> Result<(), Violation> {
+    for (dead, wiped) in [(0, 2), (1, 3), (3, 0)].map(|(a, b)| (NodeId(a), NodeId(b))) {
+        let mut cluster = Cluster::start(Plan::calm([1, 4, 1], &[Tolerance::LOCAL; 12]))?;
+        (0..12).try_for_each(|partition| cluster.put(partition))?;
+        cluster.inflict(Harm::PowerCut.on(dead));
+        cluster.wait(60_000)?;
+        cluster.wipe(wiped);
+        for _ in 0..100 {
+            cluster.wait(50)?;
+            let mut led = (0..12).filter(|it| cluster.leader(*it).is_some());
+            assert!(led.all(|it| !cluster.members(it).contains(dead)), "{dead} was recruited");
+        }
+        assert!((0..12).all(|partition| has_replaced(&cluster, partition, wiped)));
+        cluster.heal();
+        cluster.finish()?;
+    }
+    Ok(())
+}

@@ -7,7 +7,7 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 use anyhow::Result;
 use edgeward_backup::{Admin, Pace, find_vanished};
 use edgeward_client::api::node_status::{Certificate, Phase};
-use edgeward_client::api::{GONE_BACK, NodeStatus, Stats, Topology, json, topology};
+use edgeward_client::api::{GONE_BACK, LACKS_KEEPERS, NodeStatus, Stats, Topology, json, topology};
 use edgeward_client::{Client, Error, Reason};
 use futures_util::{StreamExt, stream};
 use serde_json::json;
@@ -17,7 +17,7 @@ use super::feed_lags::feed_lags;
 use super::host_notes::host_notes;
 use super::outage::refusing_partitions;
 use super::output::{Output, relative_time};
-use super::waits::{Standing, fewest_to_vouch_for};
+use super::waits::{Standing, describe, fewest_to_vouch_for};
 use super::weak_directory::weak_directory;
 use crate::connection::{EXPIRED_CERTIFICATE, Options, met_expired_certificate};
 
@@ -70,6 +70,7 @@ impl Run for Args {
         problems.extend(ending_certificates(&reports));
         let mut notes = host_notes(&topology);
         notes.extend(unrenewable_certificates(&reports));
+        notes.extend(lacking_keepers(&reports));
         for (line, is_problem) in lags {
             if is_problem { problems.push(line) } else { notes.push(line) }
         }
@@ -147,11 +148,8 @@ impl Report<'_> {
 
     /// What is wrong with this node, and what to do.
     fn trouble(&self) -> Option<String> {
-        match self.wait() {
-            Some(detail) => Some(format!(
-                "restarted, and {detail} to show whether the disk is current. Until then it counts \
-                 as failed in the groups that they share. Start those that are down."
-            )),
+        match self.wait().and(self.status.as_ref().ok()) {
+            Some(status) => Some(describe(status, names)),
             None => self.trouble_of_phase().map(str::to_owned),
         }
     }
@@ -308,8 +306,9 @@ fn problems(reports: &[Report], refusing: Vec<String>) -> Vec<String> {
     problems.extend(way_out_of_waits(reports));
     problems.extend(unled_system_partitions(reports));
     if let count @ 1.. = sum(reports, |stats| stats.leaderless) {
-        problems
-            .push(format!("{count} replicas have no leader. They elect one once a quorum is up."));
+        problems.push(format!(
+            "{count} replicas have no leader. They elect one once a quorum is up, and waits for nobody."
+        ));
     }
     if let count @ 1.. = sum(reports, |stats| stats.sharing_hosts) {
         problems.push(format!(
@@ -358,6 +357,19 @@ fn lacking_time(reports: &[Report]) -> Option<String> {
         format!(
             "{}: too few zones have confirmed the time since the start, so keys expire late there. If \
              that lasts, and you know their clocks to be right, run `edgeward cluster accept-time`.",
+            names(&nodes)
+        )
+    })
+}
+
+fn lacking_keepers(reports: &[Report]) -> Option<String> {
+    let statuses = reports.iter().filter_map(|report| report.status.as_ref().ok());
+    let nodes =
+        Vec::from_iter(statuses.filter(|it| it.phase_detail == LACKS_KEEPERS).map(|it| it.node));
+    (!nodes.is_empty() && reports.iter().any(|it| it.zone != reports[0].zone)).then(|| {
+        format!(
+            "{}: most of their keepers in other zones are down. Partitions that need their votes \
+             serve, but cannot leave the zone until more of those are up.",
             names(&nodes)
         )
     })

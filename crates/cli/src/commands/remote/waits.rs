@@ -1,4 +1,4 @@
-//! Which of the nodes that wait after a restart need an operator's word.
+//! What nodes wait for after a start, and which of them need an operator's word.
 //!
 //! **Each word gives up a check, so none is asked for that the others make needless.** Most of a group can stand in
 //! for the rest of it. Where that does not hold, as with f_d = 0, the nodes that still wait are named the next time.
@@ -14,6 +14,24 @@ pub(super) struct Standing<'a> {
     pub(super) answers: bool,
     /// Its status, if it is waiting.
     pub(super) wait: Option<&'a NodeStatus>,
+}
+
+/// What a node that is waiting cannot do meanwhile, and what ends that.
+pub(super) fn describe(status: &NodeStatus, names: fn(&[u32]) -> String) -> String {
+    let mut text =
+        format!("restarted, and {} to show whether the disk is current.", status.phase_detail);
+    if !status.awaited_members.is_empty() {
+        let members = names(&status.awaited_members);
+        text += &format!(" It does not vote in partitions that need a report from {members}.");
+    }
+    if !status.awaited_keepers.is_empty() {
+        let keepers = names(&status.awaited_keepers);
+        text += &format!(
+            " Until enough of its keepers {keepers} answer, it votes only where other members are \
+             known to be current."
+        );
+    }
+    text + " Start those that are down, or mend their links. A first start waits in the same way."
 }
 
 /// `nodes` are in order of zone.
@@ -75,6 +93,19 @@ mod tests {
     fn one_node_of_a_whole_zone_can_do_without_its_keepers() {
         let waits = Vec::from_iter((1..8).map(|node| (node, &[][..], &[0][..])));
         assert_eq!(named(&[0], &waits), [1, 2, 3, 4, 6]);
+    }
+
+    #[test]
+    fn a_wait_for_keepers_is_told_from_one_for_members() {
+        let said = |members: &[u32], keepers: &[u32]| {
+            let (awaited_members, awaited_keepers) = (members.to_vec(), keepers.to_vec());
+            describe(
+                &NodeStatus { awaited_members, awaited_keepers, ..NodeStatus::default() },
+                |it| format!("n{}", it[0]),
+            )
+        };
+        assert!(said(&[2], &[]).contains("report from n2") && !said(&[2], &[]).contains("keepers"));
+        assert!(said(&[], &[8]).contains("keepers n8") && !said(&[], &[8]).contains("report"));
     }
 
     #[test]

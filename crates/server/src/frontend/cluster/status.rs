@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use edgeward_api::{self as api, GONE_BACK};
+use edgeward_api::{self as api, GONE_BACK, LACKS_KEEPERS};
 use edgeward_node::{Phase, Standing, Stats, Totals};
 use time::OffsetDateTime;
 
@@ -48,6 +48,9 @@ pub(crate) fn status(handle: &NodeHandle) -> api::NodeStatus {
         Phase::Serving if status.standing == Standing::Old => (Shown::Serving, GONE_BACK.into()),
         Phase::Checking => (Shown::Checking, wait.to_string()),
         Phase::Serving if status.is_unfounded => (Shown::Unfounded, String::new()),
+        Phase::Serving if status.outliers.lacks_keepers && wait.to_string().is_empty() => {
+            (Shown::Serving, LACKS_KEEPERS.into())
+        }
         Phase::Serving => (Shown::Serving, wait.to_string()),
         Phase::Leaving => (Shown::Leaving, String::new()),
         Phase::Left => (Shown::Left, String::new()),
