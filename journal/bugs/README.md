@@ -346,6 +346,7 @@ Calls that did not end, and watches that stopped.
 - [A write gave up before a late detour was found](a-late-detour.md): a zone was taken for dark after a second, however starved the relays were.
 - [Futile runs pushed a seal's claim out](futile-runs-that-pushed-a-claim-out.md), so a node whose disk had been full waited for a dead mate.
 - [A repair took a node that was known to be dead](a-dead-recruit.md).
+- [A match was born on a node that lacked a new feed](a-match-born-without-its-feed.md), and the group missed its first write.
 - [Errors did not say what was awaited](errors-that-named-no-wait.md).
 - [Two bursts were taken for excess load](two-bursts.md), and a test that needs its cores.
 - [A short burst was taken for excess load](short-bursts.md): its half second was counted in whole periods.

@@ -28,4 +28,4 @@ So one status had `{"_system": 208}` for 200 partitions of `crowd` and 5 of `loc
 ## A wrong guess
 
 We first suspected the five seconds in which a replica between leaders is not counted. We froze a node amid 20 to 1,000 moves or creations in 30 runs, some with slow disks or links, and lost nothing.
-A leader that hands off follows its transferee at once, so it counts as soon as that is down. By reading, the voters of a candidate that froze before it could say that it leads are still left out, until they elect another.
+A leader that hands off follows its transferee at once, so it counts as soon as that is down. By reading, the voters of a candidate that froze before it could say that it leads were still left out. [They count now](a-match-born-without-its-feed.md).

@@ -213,8 +213,15 @@ impl<'a> Survey<'a> {
             let is_between_leaders = is_reachable
                 && !is_endangered(core.intents(), view)
                 && core.known_leader().is_none_or(|known| view.is_up(known.member))
+                && !has_promised_silent_candidate(core, view)
                 && role.election().is_none_or(|election| election.is_fresh(view.now()));
             Shortfall { is_overdue: !is_between_leaders, may_change_silently: is_reachable }
         })
     }
+}
+
+/// That one may have won, and frozen before it could say so.
+fn has_promised_silent_candidate(core: &Core, view: View) -> bool {
+    let promised = core.promised();
+    (promised.round > 0 && promised.hop == 0) && !view.is_up(promised.candidate)
 }

@@ -40,7 +40,7 @@ pub fn unavailable<'a>(
 
 /// The same for one in which this node may not vote yet, for want of these `reporters` or of its keepers.
 pub fn unavailable_since_start(reporters: BTreeSet<NodeId>, view: View) -> Option<Failure> {
-    let keepers = view.marks().awaited();
+    let keepers = BTreeSet::from_iter(view.marks().awaited());
     let reports = (!reporters.is_empty()).then(|| format!("a report from {}", names(reporters)));
     let word = (!keepers.is_empty()).then(|| format!("word from its keepers {}", names(keepers)));
     let wants = Vec::from_iter(reports.into_iter().chain(word)).join(" and ");

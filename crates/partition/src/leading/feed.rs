@@ -5,13 +5,14 @@
 
 use bytes::Bytes;
 use edgeward_cluster::{Instant, View};
-use edgeward_paxos::Ballot;
+use edgeward_paxos::{Ballot, Slot};
 use edgeward_schema::Answer;
+use edgeward_schema::creation::is_birth;
 use edgeward_schema::feed::{Batch, is_recorders};
 use edgeward_schema::issued::is_registry;
 use edgeward_store::feed::{GroupId, Position, Stretch, Terms, Update, pin_in};
 use edgeward_store::timers::{Search, Sight};
-use edgeward_store::{Command, Party, State};
+use edgeward_store::{Command, Party, RequestId, State};
 
 use super::Leading;
 use crate::core::Core;
@@ -173,6 +174,16 @@ pub(super) fn terms_for(edition: &str, name: &[u8], core: &Core, env: &Env) -> O
     let (feed, _) = env.view().catalog().feed(edition)?;
     let is_behind = core.content().cached().and_then(State::feed_revision) < Some(feed.revision);
     (is_behind && !is_registry(name)).then(|| Command::encode_terms(feed.terms(), 0))
+}
+
+/// Whether a write must wait until a quorum follows the creator of an issued name. Until then nobody would know to
+/// replace a creator that froze, so only the write that asked for the name is sure to be older than a feed that it lacks.
+#[inline]
+pub(super) fn awaits_birth(id: RequestId, core: &Core) -> bool {
+    let (leader, floor) = (|| core.leader(), || core.intents().floor());
+    core.log().commit() == Slot(0)
+        && (leader().ballot() == floor().ballot && is_birth(floor()) && !leader().is_followed())
+        && core.descriptor().issued_name().is_some_and(|name| name.id != id)
 }
 
 /// The entry for a command of the leader's own. Any that has a clock may expire something, and a note may have a pin.

@@ -215,6 +215,19 @@ impl Host {
         self.requests.1 = Quota::new(1e6, self.cluster.view());
     }
 
+    /// It takes `node` to be down from now on.
+    pub(crate) fn lose(&mut self, node: usize) {
+        let header = serving(member(node)).header(Load::default());
+        self.cluster.monitor(header.from.node, Pace::Fast);
+        let header = Header { sequence: 1, health: Health::Unwell, ..header };
+        self.cluster.on_frame(&header, &[], Route::Direct);
+    }
+
+    /// Whether `status` would count it as leaderless, or short of replicas.
+    pub(crate) fn is_overdue(&self) -> bool {
+        self.partition.survey().shortfall(self.cluster.view()).is_some_and(|it| it.is_overdue)
+    }
+
     /// It has heard that every disk takes seconds to sync.
     pub(crate) fn hear_of_slow_disks(&mut self) {
         let load = Load { disk_wait_ms: 3000, ..Load::default() };

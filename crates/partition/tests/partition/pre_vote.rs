@@ -43,6 +43,18 @@ fn the_winner_campaigns_above_all_that_its_voters_have_promised() {
     assert!(promised(&asker) > rival);
 }
 
+/// That may have won, and a feed's new group waits for such replicas.
+#[test]
+fn a_voter_counts_as_leaderless_as_soon_as_its_candidate_is_down() {
+    let (mut voter, grant, _) = asking();
+    let ballot = Ballot { round: 9, candidate: member(2), ..grant.promised };
+    let intents = Box::new(voter.partition.replica().acceptor().intents().clone());
+    voter.handle(Input::Message(member(2), Message::Prepare { ballot, intents, commit: Slot(0) }));
+    assert!(promised(&voter) == ballot && !voter.is_overdue());
+    voter.lose(2);
+    assert!(voter.is_overdue());
+}
+
 #[test]
 fn a_reply_to_another_round_counts_for_nothing() {
     let (mut asker, grant, _) = asking();

@@ -140,6 +140,11 @@ impl Leader {
         self.commit >= self.inherited
     }
 
+    /// Whether a quorum has answered its ballot.
+    pub fn is_followed(&self) -> bool {
+        self.has_quorum(|follower| follower.joined)
+    }
+
     /// Whether the window has room for another proposal.
     pub fn has_room(&self, limits: &LogLimits) -> bool {
         self.votes.len() + self.unsent.len() < limits.window_slots

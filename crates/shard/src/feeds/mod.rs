@@ -9,6 +9,7 @@ mod claims;
 mod cover;
 mod draft;
 mod effort;
+pub(crate) mod gate;
 mod group;
 mod latecomers;
 mod leases;
@@ -22,9 +23,9 @@ use std::collections::BTreeMap;
 
 use edgeward_cluster::{Instant, View, ms};
 use edgeward_partition::{NotNow, RequestKey, feeder};
-use edgeward_paxos::{Message, PartitionId};
+use edgeward_paxos::PartitionId;
 use edgeward_schema::feed::{Batch, Poll};
-use edgeward_schema::{Answer, Descriptor, Failure, Header, Health, Response};
+use edgeward_schema::{Answer, Descriptor, Failure, Health, Response};
 use edgeward_store::feed::{Backlog, GroupId, Update};
 
 use backlogs::Backlogs;
@@ -280,20 +281,6 @@ impl Feeds {
             });
             self.groups.insert(name.clone(), groups.collect());
         }
-    }
-}
-
-/// Whether the message could give a lead to a node that has yet to hear of a feed. It is dropped, and comes again.
-///
-/// A group begins once every quorum has a member that knows of it, and no other node leads anything. By this none begins to.
-#[inline]
-pub(crate) fn would_lead_unaware(header: &Header, message: &Message, view: View) -> bool {
-    match message {
-        Message::Prepare { .. } | Message::CohortPrepare { .. } => {
-            view.catalog().has_any_feed_since(header.catalog_version)
-        }
-        Message::Handoff(_) => header.catalog_version > view.catalog().version,
-        _ => false,
     }
 }
 

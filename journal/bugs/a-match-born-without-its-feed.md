@@ -1,0 +1,29 @@
+# A match was born on a node that lacked a new feed, and the group missed its first write
+
+**Who found it.** A tester who checked a record of requests against the promises.
+
+**How it showed.** One node of nine was off the network during `keyspace alter --feed`. Its far links returned 150 ms before its near ones, and its clients issued matches.
+The group lacked the first write of 11 to 36 of them, with no gap, in 5 turns of 15.
+
+**Cause.** [An earlier fix](a-feed-that-a-thawed-leader-missed.md) gave such a node no promise and no handoff. But the creator of a match leads with neither. The node had asked a far peer for the catalog, and the near registry answered sooner.
+
+**Fix.** `shard/feeds/gate.rs` now has every way of beginning to lead.
+
+- A registry that knows of the feed drops the requests of a node that does not. If a relay is between them, that learns first, and its reply shows a newer catalog.
+- A creator that has seen a newer catalog than its own holds an election, in place of leading at once.
+- A follower drops the introduction of a leader that lacks the feed. So one that froze with a first ballot begun commits nothing until it has the catalog.
+- Until a quorum follows it, a creator proposes only the write that asked for the name. That was sent before the group began, or the registry would not have answered.
+- A voter whose candidate is down counts as leaderless at once, so `keyspace alter` waits for it. That candidate may have won, and frozen.
+
+| also weighed | why not |
+|---|---|
+| Only the creator's rule | The registry's answer may be from before the node froze |
+| Only the follower's | The leader sends the same entry again once it has the catalog |
+| Every new leader waits for a quorum before it proposes | A round trip more for each match and each election |
+
+**Tests.** The simulator's `new_groups`, and `a_voter_counts_as_leaderless_as_soon_as_its_candidate_is_down` in `partition`.
+
+**Cost.** A match that is issued in the moment after any change of the catalog may take an election. A plain write pays one comparison.
+
+**What is left.** By reading, three nodes that all missed the group could still do it: one that is asked, a relay, and a first leader in another place. The first must get the relay's answer before any catalog.
+A first write that was sent before the group began can commit after it, and is then no part of the feed, like any earlier write.
