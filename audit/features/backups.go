@@ -55,14 +55,16 @@ func (r *Run) outlast(try func() error) bool {
 	return err == nil
 }
 
-// earlierCopyTraded matches a refusal whose first doubt is of the kind that is named last, or a restore that left such partitions alone.
-var earlierCopyTraded = regexp.MustCompile(`--accept-loss\n  (the keyspace \S+ does not go back|\S+ (differs from|may not have made the same trades as) its backup)|exit status [34]`)
+// earlierCopyTraded matches a refusal whose first doubt is of the kind that is named last.
+var earlierCopyTraded = regexp.MustCompile(`--accept-loss\n  (the keyspace \S+ does not go back|\S+ (differs from|may not have made the same trades as) its backup)`)
 
 // restoreCopy goes on past one doubt only: that the earlier copy, which it replaces, may have traded.
 func (r *Run) restoreCopy(limit time.Duration, restore []string) error {
 	restore = append(slices.Clip(restore), "--json")
 	said, err := r.Layout.Operate(limit, restore...)
-	if err != nil && earlierCopyTraded.MatchString(err.Error()) {
+	var undone struct{ Traded []string }
+	leftTradersAlone := json.Unmarshal([]byte(said), &undone) == nil && len(undone.Traded) > 0
+	if err != nil && (leftTradersAlone || earlierCopyTraded.MatchString(err.Error())) {
 		said, err = r.Layout.Operate(limit, append(restore, "--accept-loss")...)
 	}
 	if err != nil {

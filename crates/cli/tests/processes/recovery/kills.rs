@@ -15,6 +15,15 @@ use crate::support::{TestCluster, until};
 
 /// Kills each run after a drawn number of writes to its sockets and files, until one ends first. Returns what that printed.
 fn run_with_kills(cluster: &TestCluster, words: &str, rng: &mut SmallRng) -> Vec<Json> {
+    try_with_kills(cluster, words, rng).unwrap_or_else(|said| panic!("{words}: {said}"))
+}
+
+/// The same, but a run that changes nothing may refuse, and gives what it said.
+fn try_with_kills(
+    cluster: &TestCluster,
+    words: &str,
+    rng: &mut SmallRng,
+) -> Result<Vec<Json>, String> {
     let [out, errors] = ["out", "errors"].map(|it| cluster.folder().join(it));
     let mut most = 8;
     for kills in 0.. {
@@ -27,12 +36,15 @@ fn run_with_kills(cluster: &TestCluster, words: &str, rng: &mut SmallRng) -> Vec
         run.kill().unwrap();
         if let Some(code) = run.wait().unwrap().code() {
             let said = fs::read_to_string(errors).unwrap();
+            if code == 1 {
+                return Err(said);
+            }
             assert!(code == 0 && kills > 0, "{words}: exit {code} after {kills} kills: {said}");
             break;
         }
         most += most / 2;
     }
-    fs::read_to_string(out).unwrap().lines().map(|it| it.parse().unwrap()).collect()
+    Ok(fs::read_to_string(out).unwrap().lines().map(|it| it.parse().unwrap()).collect())
 }
 
 fn writes(pid: u32) -> Option<u64> {
@@ -86,10 +98,15 @@ async fn recover_with_kills(seed: u64, loses_zone: bool) {
     }
     cluster.zone("z2").into_iter().for_each(|node| cluster.kill(node).unwrap());
     for (keyspace, backup) in KEYSPACES.into_iter().zip(backups) {
+        let flags = format!("--keyspace {keyspace} --from {backup} --empty-if-missing");
+        let restore = format!("lost restore z2 --confirm z2 {flags}");
         // The cut may have a ticket, which is refused unasked. The count shows that nothing is lost by it.
-        let flags =
-            format!("--keyspace {keyspace} --from {backup} --empty-if-missing --accept-loss");
-        run_with_kills(cluster, &format!("lost restore z2 --confirm z2 {flags}"), rng);
+        if let Err(said) = try_with_kills(cluster, &restore, rng) {
+            let doubts = Vec::from_iter(said.lines().filter(|it| it.starts_with("  ")));
+            let is_ticket = |it: &&str| it.ends_with("a transfer that an older SDK began");
+            assert!(!doubts.is_empty() && doubts.iter().all(is_ticket), "{restore}: {said}");
+            run_with_kills(cluster, &format!("{restore} --accept-loss"), rng);
+        }
     }
     count().await;
 }
