@@ -168,6 +168,7 @@ Older entries use older words. [The usual names](usual-names.md) lists what each
 - [Listing partitions](listing-partitions.md): from twelve seconds to one round trip, and backups with it.
 - [Who runs scheduled backups](scheduled-backups.md): one process outside the nodes, and what retention may delete.
 - [The runbooks, taken literally](runbooks-taken-literally.md): a mistyped number that could delete a last copy, and what counts as a repeat.
+- [Other zones copy the names that one zone lists](copied-names.md): files that only a recovery reads, in place of a second directory.
 - [Safe removal](safe-removal.md): when a node may be removed, or an old disk deleted.
 - [A rolling restart that failed requests](rolling-restart.md): and why the busy machine was not to blame.
 - [Levels](levels.md): upgrades with no stop, and why no stored byte is migrated.

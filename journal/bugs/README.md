@@ -237,7 +237,7 @@ Tokens that had ended, and clients that could stop a node.
 - [`lost restore` made a live zone drop the unread changes of outlived matches](an-outlived-match-left-its-registry.md)
 - [A rebuilt directory forgot a keyspace whose backup was at hand](a-rebuild-that-forgot-a-keyspace.md)
 - [Erased values stayed in what a recorder keeps beyond its time](erased-values-in-a-recorders-base.md)
-- [A feed is not told of the matches that end with a lost zone](matches-that-end-untold.md). Open.
+- [A feed was not told of the matches that ended with a lost zone](matches-that-end-untold.md). Open for those born during a cut.
 - [An erasure waited for a restore that nothing makes](an-erasure-that-waited-for-a-restore.md)
 - [A restore that stopped while sealing refused clients until somebody noticed](a-restore-that-stopped-while-sealing.md)
 - [A write applied twice across a whole restore](an-id-that-was-ahead-of-a-restore.md)

@@ -1,12 +1,26 @@
-# A feed is not told of the matches that end with a lost zone
+# A feed was not told of the matches that ended with a lost zone
 
 **Who found it.** A tester.
 
-**How it shows.** After `lost restore`, a consumer's copy keeps for good the keys of a match that is in no backup, or whose lifetime ended in the outage.
+**How it showed.** After `lost restore`, a consumer's copy kept for good the keys of a match that was in no backup, or whose lifetime had ended in the outage.
 
-**Cause.** Such a match is only left out of the rebuilt registry. No log is written, so no record is made.
+**Cause.** Such a match was only written off, or left out of the rebuilt registry. No log was written, so no record was made. One that was born since the backup was named only in its own zone.
 
-**Why it is open.** A match that was born since the backup was named only in its own zone, so nothing that is left can make a record of it by name.
-It needs one record for a whole registry, which is a new kind for every SDK and every consumer. We had no time for that.
+**Fix.** [Other zones copy a registry's names](../copied-names.md) if its keyspace has a feed. A registry keeps a name until every group has heard of its end, so the copy has just those that are owed a record.
+Each that cannot go on is written off. The recovery's last step restores every match that is still written off to nothing, with an expiry that has passed. A group gets `gap`, `restored`, an empty `state` and a deletion, which any consumer understands.
+A node takes that one restore even if the match's lifetime is over.
 
-**Test.** `feeds::open_bug_a_group_is_told_of_a_match_that_ends_with_its_zone`, an expected failure.
+Another tester found the same for chosen names that had been deleted or erased in a lost home, before the group had read that. Those are listed until then too, so the copies of the directory mend it.
+
+**Test.** `copied_names::a_group_is_told_of_every_match_that_ends_with_a_zone` has six: born there or not, backed up or not, outlived, and finished but unread.
+
+**Cost.** Each such match leaves an entry and tombstones for good, as a restored one does. A zone that comes back keeps forks of them, also of those that are over.
+
+## What is left
+
+A match that was born in the last half second, or while the zone was cut off, is named nowhere else. A consumer in that zone may have its records all the same.
+Take two histories in which the cut-off zone issues different matches, and is then destroyed. The rest of the cluster is the same in both, so no record by name can be made.
+
+Holding a match's records back until its name has left the zone would close that, but a consumer with `--zones` is promised to carry on during a cut.
+So only a new kind of record is left, which has a consumer drop the matches of a registry that it does not list. We did not build that.
+The expected failure is `copied_names::open_bug_a_group_is_told_of_a_match_that_was_born_during_a_cut`.

@@ -25,5 +25,5 @@ We built that copy. A leader that had confirmed a creation put the name in the n
 It is not in the product. It was sent once, so it missed every name that was made while the other zone was away, however long ago. It also adds a write among zones to each creation, and takes room from players' shares.
 Neither was measured, and it saves no data. A whole fix has each partition of the directory send its own entries, until they are acknowledged.
 
-A design that has not been built: two nodes in each of two zones follow each such partition of the directory by its changes, and keep its names and generations in a file. `lost restore` reads those as it does a salvage's list.
-That takes no room from the directory, and no creation waits. The case `unnamed-partitions` shows the bug until then.
+**The fix for older names.** [Nodes of other zones follow each such partition of the directory](../copied-names.md), and `lost restore` reads their copies as it does a salvage's list. That entry has the cost.
+The tests are `copied_names::a_partition_is_named_although…` and `it_is_named_if_its_entry_went_with_its_home…`. The proof above covers what is left.

@@ -2,7 +2,7 @@
 //!
 //! With fewer than three zones each of them lives in one. They begin again on surviving nodes, closed,
 //! and are filled like a registry. A name that the directory lacks is free, so none may open before it
-//! has the names of every keyspace: those that a node, a backup or what is left of the directory has.
+//! has the names of every keyspace: those that a node, a backup, another zone's copy or what is left of the directory has.
 //! What is left of the old ones is dropped when they begin again, so [`ends`] first takes the ends that only that
 //! knows, and a salvage must have [the names](crate::listed).
 
@@ -40,6 +40,8 @@ pub(crate) struct Ruins {
     listed: Listed,
     /// Those of them that a salvage has.
     salvaged: Listed,
+    /// The names that other nodes have copied from them. Such a copy may be old, so it overrules no partition that is left.
+    copied: Listed,
     /// Those that an earlier run began again, and did not fill.
     closed: BTreeMap<String, u32>,
     /// Each node's incarnation.
@@ -111,11 +113,14 @@ impl Ruins {
     pub(crate) async fn read_listed(
         &mut self,
         admin: &Admin,
+        inquiry: &Inquiry,
         holdings: &Holdings<'_>,
     ) -> Result<()> {
         if self.numbers().is_empty() {
             return Ok(());
         }
+        let lists = self.numbers().into_iter().map(|it| directory(it).into()).collect();
+        self.copied = Listed::copied(admin, inquiry, SYSTEM_KEYSPACE, lists).await?;
         self.salvaged = Listed::salvaged(holdings.all).await?;
         self.listed.merge(&self.salvaged);
         for (name, copies) in
@@ -162,22 +167,25 @@ impl Ruins {
             return Ok(Vec::new());
         }
         let is_chosen = |name: &Bytes| registry_of(name).is_none();
-        let (names, findings) = gather(
-            admin,
-            inquiry,
-            &Bytes::new(),
-            (holdings, self.listed.of(&inquiry.keyspace)),
-            is_chosen,
-        )
-        .await?;
+        let mut known = self.copied.clone();
+        known.merge(&self.listed);
+        let known_names = [&known, &self.listed].map(|it| it.of(&inquiry.keyspace)).concat();
+        let (names, findings) =
+            gather(admin, inquiry, &Bytes::new(), (holdings, known_names), is_chosen).await?;
         let name = |partition: Bytes| {
             let home = *findings.homes.get(&partition).filter(|home| numbers.contains(home))?;
             let listed = self.listed.generation(&inquiry.keyspace, &partition);
             let backed_up = holdings.get(&partition).map(|saved| saved.generation);
+            let (evidence, copied) = (
+                findings.partitions.get(&partition),
+                self.copied.generation(&inquiry.keyspace, &partition),
+            );
             let elsewhere = backed_up
-                .max(findings.partitions.get(&partition).map(Evidence::generation))
-                .max(self.salvaged.generation(&inquiry.keyspace, &partition));
-            let (saved, is_unsaved) = (backed_up.max(listed).unwrap_or(0), listed > elsewhere);
+                .max(evidence.map(Evidence::generation))
+                .max(self.salvaged.generation(&inquiry.keyspace, &partition).max(copied));
+            let copied = copied.filter(|_| evidence.is_none_or(Evidence::has_ended));
+            let (saved, is_unsaved) =
+                (backed_up.max(listed).max(copied).unwrap_or(0), listed > elsewhere);
             let mut entry =
                 RebuiltEntry { keyspace: inquiry.keyspace.clone(), ..Default::default() };
             // One that is lost keeps its floor if any node has that, and is written off like any other.
@@ -289,7 +297,8 @@ impl Ruins {
         let catalog_version = self.refound(admin, inquiry).await?;
         let inquiry = Inquiry { catalog_version, ..inquiry.clone() };
         // A node that has the new floors has stopped using the old ones. This finds out that all do.
-        let reread = Self { listed: self.listed.clone(), ..Self::find(admin, &inquiry).await? };
+        let (listed, copied) = (self.listed.clone(), self.copied.clone());
+        let reread = Self { listed, copied, ..Self::find(admin, &inquiry).await? };
         ensure!(
             reread.lost.is_empty() && !reread.disks.is_empty(),
             "the directory has yet to begin again"

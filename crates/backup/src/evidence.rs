@@ -352,7 +352,7 @@ impl Inquiry {
         }
     }
 
-    fn check_heard_enough(&self, admin: &Admin, silent: &BTreeSet<u32>) -> Result<()> {
+    pub(crate) fn check_heard_enough(&self, admin: &Admin, silent: &BTreeSet<u32>) -> Result<()> {
         for zone in &admin.client.topology().zones {
             let (all, members) = (nodes(zone), most_members_among(silent, zone, self.f_d));
             let silent: Vec<_> =
@@ -380,7 +380,7 @@ impl Inquiry {
     }
 
     /// Gives `take` each node's answer, and returns the nodes that gave none.
-    async fn ask_all<T>(
+    pub(crate) async fn ask_all<T>(
         &self,
         admin: &Admin,
         ask: impl AsyncFn(&mut Node) -> Option<T>,
@@ -412,14 +412,14 @@ impl Inquiry {
 }
 
 /// One node that is being asked.
-struct Node {
-    cluster: ClusterClient,
+pub(crate) struct Node {
+    pub(crate) cluster: ClusterClient,
     deadline: Instant,
 }
 
 impl Node {
     /// Waits before another attempt. `None` if there is no time for one.
-    async fn pause(&self) -> Option<()> {
+    pub(crate) async fn pause(&self) -> Option<()> {
         sleep(PAUSE).await;
         (Instant::now() < self.deadline).then_some(())
     }

@@ -6,6 +6,7 @@
 //! is `room`, into hidden `editions`, with the `transfers` that have tickets ended. `lost` restores the partitions that `survey` finds to have gone with a zone
 //! or its disks, by the `evidence` of the nodes and their `damage`, once `salvage` has saved what is left of them. `saved`
 //! says what the backups have of each, and `registry` and `directory` rebuild what listed them, with the `ends` that the old directory knew of.
+//! `untold` gives a feed the ends of the matches that are not restored.
 //! `follow` appends a feed to a `trail`, whose records `replay` lays over images: for `roll`, to take lost partitions forward, and for a `rewind` to any moment.
 //! `chain` judges whether they lead there, and the recorder's `progress` vouches for a moment before a loss.
 //! `reach` says which times a trail has, and `upkeep` gives it backups and prunes it. `scrub` takes erased values out of what that keeps. A `partial` answer says what it lacks.
@@ -70,6 +71,7 @@ mod transfers;
 mod unerased;
 mod unsaved;
 mod unserved;
+mod untold;
 mod upkeep;
 mod vanished;
 mod whole;

@@ -2,20 +2,24 @@
 //!
 //! A lost partition that is in no backup may be known by nothing else. Without an entry it would start again empty.
 //! The directory's last copies are dropped when it begins again, so a salvage keeps what they list.
+//! Nodes of other zones have copied the names of a list that lived in one zone, and those copies stay until it is rebuilt.
 
 use std::collections::BTreeMap;
 use std::io::Write;
 
 use anyhow::Result;
 use bytes::Bytes;
-use edgeward_client::api::ExportPartitionResponse;
 use edgeward_client::api::export_partition_request::Part;
+use edgeward_client::api::{CopiedName, ExportPartitionResponse, ListCopiedNamesRequest};
 use serde::{Deserialize, Serialize};
+use tokio::time::timeout;
 
-use crate::Backup;
+use crate::admin::ATTEMPT;
 use crate::ends::entry_key;
+use crate::evidence::{Inquiry, Node};
 use crate::lines::Text;
 use crate::own_copy::Source;
+use crate::{Admin, Backup};
 
 /// The latest that any copy says of each name, by its partition's ID. A copy may be old, so some may have ended.
 #[derive(Clone, Debug, Default)]
@@ -59,6 +63,36 @@ impl Listed {
         copy.read(part, take).await
     }
 
+    /// What the nodes have copied from these partitions of the directory, or from these registries.
+    pub(crate) async fn copied(
+        admin: &Admin,
+        inquiry: &Inquiry,
+        keyspace: &str,
+        partitions: Vec<Bytes>,
+    ) -> Result<Self> {
+        let read = async |node: &mut Node| {
+            let (mut its, mut next) = (Self::default(), Some(Bytes::new()));
+            while let Some(start) = next.clone() {
+                let (keyspace, partitions) = (keyspace.into(), partitions.clone());
+                let request = ListCopiedNamesRequest { keyspace, partitions, start };
+                let page = timeout(ATTEMPT, node.cluster.list_copied_names(request)).await.ok()?;
+                match page.map(tonic::Response::into_inner) {
+                    Ok(page) => {
+                        page.names.into_iter().for_each(|it| its.replay(it));
+                        next = page.next;
+                    }
+                    // `bf22d2d2` copies nothing.
+                    Err(status) if status.code() == tonic::Code::Unimplemented => break,
+                    Err(_) => node.pause().await?,
+                }
+            }
+            Some(its)
+        };
+        let mut all = Self::default();
+        let silent = inquiry.ask_all(admin, read, |_, its| all.merge(&its)).await;
+        inquiry.check_heard_enough(admin, &silent).map(|()| all)
+    }
+
     /// What the salvages among `backups` have kept.
     pub(crate) async fn salvaged(backups: &[Backup]) -> Result<Self> {
         let mut all = Self::default();
@@ -99,6 +133,16 @@ impl Listed {
     /// `None` unless the name is listed, and has not ended.
     pub(crate) fn generation(&self, keyspace: &str, name: &[u8]) -> Option<u32> {
         self.0.get(&entry_key(keyspace, name)).filter(|it| !it.has_ended).map(|it| it.generation)
+    }
+
+    /// Takes the next word of one node's copy.
+    fn replay(&mut self, CopiedName { id, partition: name, generation, ended }: CopiedName) {
+        let Ok(id) = <[u8; 16]>::try_from(&id[..]) else { return };
+        if !name.is_empty() {
+            self.0.insert(id, Entry { generation, has_ended: ended, name });
+        } else if let Some(removed) = self.0.get_mut(&id) {
+            removed.has_ended = true;
+        }
     }
 
     fn add(&mut self, id: [u8; 16], entry: Entry) {

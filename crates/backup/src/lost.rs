@@ -28,7 +28,7 @@ use crate::partners::{Partners, Risks};
 use crate::sites::Unpinned;
 use crate::survey::{judge, list};
 use crate::target::refuse_losses;
-use crate::{Admin, Cause, Copies, Holdings, Loss, Remnant, Saved, Survey, ends};
+use crate::{Admin, Cause, Copies, Holdings, Loss, Remnant, Saved, Survey, ends, untold};
 
 const RESUME: &str = "Run the same command again to resume";
 const PAUSE: Duration = Duration::from_millis(200);
@@ -79,7 +79,9 @@ pub async fn replace(
             survey.ruins.is_empty() && survey.unread.is_empty(),
             "the directory is not yet whole. {RESUME}"
         );
-        if survey.lost.is_empty() && survey.over.is_empty() && survey.awaiting.is_empty() {
+        if (survey.lost.is_empty() && survey.over.is_empty())
+            && (survey.awaiting.is_empty() && survey.abandoned.is_empty())
+        {
             return Ok(Default::default());
         }
     }
@@ -105,6 +107,7 @@ pub async fn replace(
     let mut names = recovery.give_up(admin, &mut survey, &loader, is_fenced).await?;
     let has_rebuilt = names.iter().any(|name| is_registry(name));
     let partners = mend(recovery.holdings, &survey, &names, Some(&loader)).await?;
+    untold::tell(admin, &survey, &loader).await.context(RESUME)?;
     let marked: Vec<_> =
         survey.replaced.iter().filter(|name| !is_registry(name)).cloned().collect();
     if is_repeat

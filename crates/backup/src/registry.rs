@@ -3,6 +3,8 @@
 //! A name that its registry lacks has finished, so a backup of the registry will not do: it lacks names
 //! that live on, and lists some that have ended. The registry is made anew from the records of the
 //! surviving nodes and the directory's epitaphs, and from the backups for the names that neither has.
+//! If the keyspace has a feed, other zones have copied its names too. One of those that cannot go on is written off even
+//! if it has ended or is over, since [its end](crate::untold) may never have reached the feed.
 //!
 //! **The rule: a name whose members can go on keeps its entry,** whether or not it is led, has ended, or is over.
 //! They retire it themselves, once its results and changes have been kept for long enough.
@@ -15,6 +17,7 @@ use edgeward_client::api::{RebuiltEntry, ends_at_ms, registry_of};
 
 use crate::epitaphs::Epitaphs;
 use crate::evidence::{Copies, Errand, Evidence, Findings, Inquiry, rank};
+use crate::listed::Listed;
 use crate::{Admin, Holdings};
 
 /// What one registry is to hold.
@@ -34,8 +37,9 @@ pub(crate) async fn plan(
     agreed_ms: Option<u64>,
 ) -> Result<Plan> {
     let is_its = |name: &Bytes| registry_of(name).is_some_and(|it| it == *registry);
-    let (names, findings) =
-        gather(admin, inquiry, registry, (holdings, Vec::new()), is_its).await?;
+    let copied = Listed::copied(admin, inquiry, &inquiry.keyspace, vec![registry.clone()]).await?;
+    let known = (holdings, copied.of(&inquiry.keyspace));
+    let (names, findings) = gather(admin, inquiry, registry, known, is_its).await?;
     let mut names = BTreeSet::from_iter(names);
     names.extend(epitaphs.lasting_names().filter(|it| is_its(it)).cloned());
     let (mut plan, none) = (Plan::default(), Evidence::default());
@@ -52,12 +56,20 @@ pub(crate) async fn plan(
         let copies = inquiry.copies(&findings, (&partition, generation), None);
         let goes_on = record.is_some_and(|it| !it.members.is_empty())
             && !inquiry.is_lost_anywhere(&findings, &partition);
-        if is_over(&partition, agreed_ms) && !evidence.is_led && !goes_on {
-            continue;
-        }
+        let is_spent = is_over(&partition, agreed_ms) && !evidence.is_led && !goes_on;
         let epitaph = epitaphs.last_word((&partition, generation), &copies, holdings);
         let epitaph = epitaph.filter(|it| !goes_on || rank(it.floor).0 > generation + 1);
+        let is_untold = (is_spent || epitaph.is_some() && !evidence.is_led && !goes_on)
+            && copied.generation(&inquiry.keyspace, &partition).is_some()
+            && !evidence.has_ended();
         let entry = match epitaph.or(record) {
+            _ if is_untold => RebuiltEntry {
+                lost_with: inquiry.zone.clone(),
+                generation: generation.max(rank(epitaph.and_then(|it| it.floor)).0),
+                abandoned: true,
+                ..Default::default()
+            },
+            _ if is_spent => continue,
             Some(record) if record.encoded_floor.is_empty() => continue,
             Some(record) => {
                 RebuiltEntry { encoded_floor: record.encoded_floor.clone(), ..Default::default() }

@@ -714,7 +714,7 @@ func (x InspectPartitionsResponse_Health) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use InspectPartitionsResponse_Health.Descriptor instead.
 func (InspectPartitionsResponse_Health) EnumDescriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{70, 0}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{73, 0}
 }
 
 // Asks for the topology.
@@ -3372,7 +3372,8 @@ type ListPartitionsRequest struct {
 	// Empty for the names that callers chose. For issued names, one of the response's `registries`.
 	Registry []byte `protobuf:"bytes,4,opt,name=registry,proto3" json:"registry,omitempty"`
 	// Also lists the issued names that only a recovery cares about: those whose lifetime is over but
-	// which still have members, and those that were written off with nothing to restore.
+	// which still have members, and those that were written off with nothing to restore. With a feed,
+	// those that were written off are listed even if their lifetime is over.
 	WithEnded bool `protobuf:"varint,5,opt,name=with_ended,json=withEnded,proto3" json:"with_ended,omitempty"`
 	// The numbers of the directory's partitions to leave out, because they are lost.
 	Skipped []uint32 `protobuf:"varint,6,rep,packed,name=skipped,proto3" json:"skipped,omitempty"`
@@ -5750,6 +5751,196 @@ func (x *ListRecordsResponse) GetCatalogVersion() uint64 {
 	return 0
 }
 
+// Asks one node for its copies of the lists that may be lost with a zone.
+type ListCopiedNamesRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// `_system` for the directory.
+	Keyspace string `protobuf:"bytes,1,opt,name=keyspace,proto3" json:"keyspace,omitempty"`
+	// The lists' own names. At most 16,384.
+	Partitions [][]byte `protobuf:"bytes,2,rep,name=partitions,proto3" json:"partitions,omitempty"`
+	// Empty for the first page.
+	Start         []byte `protobuf:"bytes,3,opt,name=start,proto3" json:"start,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListCopiedNamesRequest) Reset() {
+	*x = ListCopiedNamesRequest{}
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[69]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListCopiedNamesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListCopiedNamesRequest) ProtoMessage() {}
+
+func (x *ListCopiedNamesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[69]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListCopiedNamesRequest.ProtoReflect.Descriptor instead.
+func (*ListCopiedNamesRequest) Descriptor() ([]byte, []int) {
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{69}
+}
+
+func (x *ListCopiedNamesRequest) GetKeyspace() string {
+	if x != nil {
+		return x.Keyspace
+	}
+	return ""
+}
+
+func (x *ListCopiedNamesRequest) GetPartitions() [][]byte {
+	if x != nil {
+		return x.Partitions
+	}
+	return nil
+}
+
+func (x *ListCopiedNamesRequest) GetStart() []byte {
+	if x != nil {
+		return x.Start
+	}
+	return nil
+}
+
+// What a list said of one name, some time ago.
+type CopiedName struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The key of its entry.
+	Id []byte `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	// Empty if the entry was removed. It then has no generation either.
+	Partition  []byte `protobuf:"bytes,2,opt,name=partition,proto3" json:"partition,omitempty"`
+	Generation uint32 `protobuf:"varint,3,opt,name=generation,proto3" json:"generation,omitempty"`
+	// Whether it has no partition, and awaits no restore.
+	Ended         bool `protobuf:"varint,4,opt,name=ended,proto3" json:"ended,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CopiedName) Reset() {
+	*x = CopiedName{}
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[70]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CopiedName) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CopiedName) ProtoMessage() {}
+
+func (x *CopiedName) ProtoReflect() protoreflect.Message {
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[70]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CopiedName.ProtoReflect.Descriptor instead.
+func (*CopiedName) Descriptor() ([]byte, []int) {
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{70}
+}
+
+func (x *CopiedName) GetId() []byte {
+	if x != nil {
+		return x.Id
+	}
+	return nil
+}
+
+func (x *CopiedName) GetPartition() []byte {
+	if x != nil {
+		return x.Partition
+	}
+	return nil
+}
+
+func (x *CopiedName) GetGeneration() uint32 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *CopiedName) GetEnded() bool {
+	if x != nil {
+		return x.Ended
+	}
+	return false
+}
+
+// Of two with the same `id`, the later holds.
+type ListCopiedNamesResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Names []*CopiedName          `protobuf:"bytes,1,rep,name=names,proto3" json:"names,omitempty"`
+	// The `start` of the next page. Absent after the last.
+	Next          []byte `protobuf:"bytes,2,opt,name=next,proto3,oneof" json:"next,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListCopiedNamesResponse) Reset() {
+	*x = ListCopiedNamesResponse{}
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[71]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListCopiedNamesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListCopiedNamesResponse) ProtoMessage() {}
+
+func (x *ListCopiedNamesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[71]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListCopiedNamesResponse.ProtoReflect.Descriptor instead.
+func (*ListCopiedNamesResponse) Descriptor() ([]byte, []int) {
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{71}
+}
+
+func (x *ListCopiedNamesResponse) GetNames() []*CopiedName {
+	if x != nil {
+		return x.Names
+	}
+	return nil
+}
+
+func (x *ListCopiedNamesResponse) GetNext() []byte {
+	if x != nil {
+		return x.Next
+	}
+	return nil
+}
+
 // Asks one node about some partitions.
 type InspectPartitionsRequest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -5777,7 +5968,7 @@ type InspectPartitionsRequest struct {
 
 func (x *InspectPartitionsRequest) Reset() {
 	*x = InspectPartitionsRequest{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[69]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5789,7 +5980,7 @@ func (x *InspectPartitionsRequest) String() string {
 func (*InspectPartitionsRequest) ProtoMessage() {}
 
 func (x *InspectPartitionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[69]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5802,7 +5993,7 @@ func (x *InspectPartitionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectPartitionsRequest.ProtoReflect.Descriptor instead.
 func (*InspectPartitionsRequest) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{69}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *InspectPartitionsRequest) GetKeyspace() string {
@@ -5881,7 +6072,7 @@ type InspectPartitionsResponse struct {
 
 func (x *InspectPartitionsResponse) Reset() {
 	*x = InspectPartitionsResponse{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[70]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5893,7 +6084,7 @@ func (x *InspectPartitionsResponse) String() string {
 func (*InspectPartitionsResponse) ProtoMessage() {}
 
 func (x *InspectPartitionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[70]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5906,7 +6097,7 @@ func (x *InspectPartitionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectPartitionsResponse.ProtoReflect.Descriptor instead.
 func (*InspectPartitionsResponse) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{70}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *InspectPartitionsResponse) GetRecords() []*InspectPartitionsResponse_Record {
@@ -5959,7 +6150,7 @@ type FenceZoneRequest struct {
 
 func (x *FenceZoneRequest) Reset() {
 	*x = FenceZoneRequest{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[71]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5971,7 +6162,7 @@ func (x *FenceZoneRequest) String() string {
 func (*FenceZoneRequest) ProtoMessage() {}
 
 func (x *FenceZoneRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[71]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5984,7 +6175,7 @@ func (x *FenceZoneRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FenceZoneRequest.ProtoReflect.Descriptor instead.
 func (*FenceZoneRequest) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{71}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *FenceZoneRequest) GetKeyspace() string {
@@ -6019,7 +6210,7 @@ type FenceZoneResponse struct {
 
 func (x *FenceZoneResponse) Reset() {
 	*x = FenceZoneResponse{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[72]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6031,7 +6222,7 @@ func (x *FenceZoneResponse) String() string {
 func (*FenceZoneResponse) ProtoMessage() {}
 
 func (x *FenceZoneResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[72]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6044,7 +6235,7 @@ func (x *FenceZoneResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FenceZoneResponse.ProtoReflect.Descriptor instead.
 func (*FenceZoneResponse) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{72}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *FenceZoneResponse) GetCatalogVersion() uint64 {
@@ -6075,7 +6266,7 @@ type WriteOffPartitionRequest struct {
 
 func (x *WriteOffPartitionRequest) Reset() {
 	*x = WriteOffPartitionRequest{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[73]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6087,7 +6278,7 @@ func (x *WriteOffPartitionRequest) String() string {
 func (*WriteOffPartitionRequest) ProtoMessage() {}
 
 func (x *WriteOffPartitionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[73]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6100,7 +6291,7 @@ func (x *WriteOffPartitionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteOffPartitionRequest.ProtoReflect.Descriptor instead.
 func (*WriteOffPartitionRequest) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{73}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *WriteOffPartitionRequest) GetKeyspace() string {
@@ -6163,7 +6354,7 @@ type WriteOffPartitionResponse struct {
 
 func (x *WriteOffPartitionResponse) Reset() {
 	*x = WriteOffPartitionResponse{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[74]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6175,7 +6366,7 @@ func (x *WriteOffPartitionResponse) String() string {
 func (*WriteOffPartitionResponse) ProtoMessage() {}
 
 func (x *WriteOffPartitionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[74]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6188,7 +6379,7 @@ func (x *WriteOffPartitionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteOffPartitionResponse.ProtoReflect.Descriptor instead.
 func (*WriteOffPartitionResponse) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{74}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *WriteOffPartitionResponse) GetWrittenOff() bool {
@@ -6219,7 +6410,7 @@ type RefoundDirectoryRequest struct {
 
 func (x *RefoundDirectoryRequest) Reset() {
 	*x = RefoundDirectoryRequest{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[75]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6231,7 +6422,7 @@ func (x *RefoundDirectoryRequest) String() string {
 func (*RefoundDirectoryRequest) ProtoMessage() {}
 
 func (x *RefoundDirectoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[75]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6244,7 +6435,7 @@ func (x *RefoundDirectoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefoundDirectoryRequest.ProtoReflect.Descriptor instead.
 func (*RefoundDirectoryRequest) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{75}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *RefoundDirectoryRequest) GetZone() string {
@@ -6300,7 +6491,7 @@ type RefoundDirectoryResponse struct {
 
 func (x *RefoundDirectoryResponse) Reset() {
 	*x = RefoundDirectoryResponse{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[76]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6312,7 +6503,7 @@ func (x *RefoundDirectoryResponse) String() string {
 func (*RefoundDirectoryResponse) ProtoMessage() {}
 
 func (x *RefoundDirectoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[76]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6325,7 +6516,7 @@ func (x *RefoundDirectoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefoundDirectoryResponse.ProtoReflect.Descriptor instead.
 func (*RefoundDirectoryResponse) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{76}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *RefoundDirectoryResponse) GetCatalogVersion() uint64 {
@@ -6354,7 +6545,7 @@ type Topology_Zone struct {
 
 func (x *Topology_Zone) Reset() {
 	*x = Topology_Zone{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[77]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6366,7 +6557,7 @@ func (x *Topology_Zone) String() string {
 func (*Topology_Zone) ProtoMessage() {}
 
 func (x *Topology_Zone) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[77]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6436,7 +6627,7 @@ type Topology_Site struct {
 
 func (x *Topology_Site) Reset() {
 	*x = Topology_Site{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[78]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6448,7 +6639,7 @@ func (x *Topology_Site) String() string {
 func (*Topology_Site) ProtoMessage() {}
 
 func (x *Topology_Site) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[78]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6497,7 +6688,7 @@ type Topology_Node struct {
 
 func (x *Topology_Node) Reset() {
 	*x = Topology_Node{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[79]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6509,7 +6700,7 @@ func (x *Topology_Node) String() string {
 func (*Topology_Node) ProtoMessage() {}
 
 func (x *Topology_Node) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[79]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6576,7 +6767,7 @@ type Keyspace_Feed struct {
 
 func (x *Keyspace_Feed) Reset() {
 	*x = Keyspace_Feed{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[80]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6588,7 +6779,7 @@ func (x *Keyspace_Feed) String() string {
 func (*Keyspace_Feed) ProtoMessage() {}
 
 func (x *Keyspace_Feed) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[80]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6643,7 +6834,7 @@ type Keyspace_Home struct {
 
 func (x *Keyspace_Home) Reset() {
 	*x = Keyspace_Home{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[81]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6655,7 +6846,7 @@ func (x *Keyspace_Home) String() string {
 func (*Keyspace_Home) ProtoMessage() {}
 
 func (x *Keyspace_Home) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[81]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6696,7 +6887,7 @@ type NodeStatus_Peer struct {
 
 func (x *NodeStatus_Peer) Reset() {
 	*x = NodeStatus_Peer{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[82]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[85]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6708,7 +6899,7 @@ func (x *NodeStatus_Peer) String() string {
 func (*NodeStatus_Peer) ProtoMessage() {}
 
 func (x *NodeStatus_Peer) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[82]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[85]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6754,7 +6945,7 @@ type NodeStatus_Certificate struct {
 
 func (x *NodeStatus_Certificate) Reset() {
 	*x = NodeStatus_Certificate{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[83]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[86]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6766,7 +6957,7 @@ func (x *NodeStatus_Certificate) String() string {
 func (*NodeStatus_Certificate) ProtoMessage() {}
 
 func (x *NodeStatus_Certificate) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[83]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[86]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6823,7 +7014,7 @@ type NodeStatus_Jump struct {
 
 func (x *NodeStatus_Jump) Reset() {
 	*x = NodeStatus_Jump{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[84]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[87]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6835,7 +7026,7 @@ func (x *NodeStatus_Jump) String() string {
 func (*NodeStatus_Jump) ProtoMessage() {}
 
 func (x *NodeStatus_Jump) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[84]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[87]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6893,7 +7084,7 @@ type ListPartitionsResponse_Entry struct {
 
 func (x *ListPartitionsResponse_Entry) Reset() {
 	*x = ListPartitionsResponse_Entry{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[87]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[90]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6905,7 +7096,7 @@ func (x *ListPartitionsResponse_Entry) String() string {
 func (*ListPartitionsResponse_Entry) ProtoMessage() {}
 
 func (x *ListPartitionsResponse_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[87]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[90]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7003,7 +7194,7 @@ type TradeRecord_Partner struct {
 
 func (x *TradeRecord_Partner) Reset() {
 	*x = TradeRecord_Partner{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[88]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[91]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7015,7 +7206,7 @@ func (x *TradeRecord_Partner) String() string {
 func (*TradeRecord_Partner) ProtoMessage() {}
 
 func (x *TradeRecord_Partner) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[88]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[91]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7063,7 +7254,7 @@ type ExportChangesResponse_Party struct {
 
 func (x *ExportChangesResponse_Party) Reset() {
 	*x = ExportChangesResponse_Party{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[90]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[93]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7075,7 +7266,7 @@ func (x *ExportChangesResponse_Party) String() string {
 func (*ExportChangesResponse_Party) ProtoMessage() {}
 
 func (x *ExportChangesResponse_Party) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[90]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[93]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7118,7 +7309,7 @@ type ExportChangesResponse_Trade struct {
 
 func (x *ExportChangesResponse_Trade) Reset() {
 	*x = ExportChangesResponse_Trade{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[91]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[94]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7130,7 +7321,7 @@ func (x *ExportChangesResponse_Trade) String() string {
 func (*ExportChangesResponse_Trade) ProtoMessage() {}
 
 func (x *ExportChangesResponse_Trade) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[91]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[94]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7178,7 +7369,7 @@ type ExportChangesResponse_Sum struct {
 
 func (x *ExportChangesResponse_Sum) Reset() {
 	*x = ExportChangesResponse_Sum{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[92]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[95]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7190,7 +7381,7 @@ func (x *ExportChangesResponse_Sum) String() string {
 func (*ExportChangesResponse_Sum) ProtoMessage() {}
 
 func (x *ExportChangesResponse_Sum) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[92]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[95]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7256,7 +7447,7 @@ type InspectPartitionsResponse_Record struct {
 
 func (x *InspectPartitionsResponse_Record) Reset() {
 	*x = InspectPartitionsResponse_Record{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[94]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[97]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7268,7 +7459,7 @@ func (x *InspectPartitionsResponse_Record) String() string {
 func (*InspectPartitionsResponse_Record) ProtoMessage() {}
 
 func (x *InspectPartitionsResponse_Record) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[94]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[97]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7281,7 +7472,7 @@ func (x *InspectPartitionsResponse_Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectPartitionsResponse_Record.ProtoReflect.Descriptor instead.
 func (*InspectPartitionsResponse_Record) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{70, 0}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{73, 0}
 }
 
 func (x *InspectPartitionsResponse_Record) GetPartition() []byte {
@@ -7406,7 +7597,7 @@ type InspectPartitionsResponse_Hashes struct {
 
 func (x *InspectPartitionsResponse_Hashes) Reset() {
 	*x = InspectPartitionsResponse_Hashes{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[95]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[98]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7418,7 +7609,7 @@ func (x *InspectPartitionsResponse_Hashes) String() string {
 func (*InspectPartitionsResponse_Hashes) ProtoMessage() {}
 
 func (x *InspectPartitionsResponse_Hashes) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[95]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[98]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7431,7 +7622,7 @@ func (x *InspectPartitionsResponse_Hashes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectPartitionsResponse_Hashes.ProtoReflect.Descriptor instead.
 func (*InspectPartitionsResponse_Hashes) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{70, 1}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{73, 1}
 }
 
 func (x *InspectPartitionsResponse_Hashes) GetDigest() uint64 {
@@ -7473,7 +7664,7 @@ type InspectPartitionsResponse_Stretch struct {
 
 func (x *InspectPartitionsResponse_Stretch) Reset() {
 	*x = InspectPartitionsResponse_Stretch{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[96]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[99]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7485,7 +7676,7 @@ func (x *InspectPartitionsResponse_Stretch) String() string {
 func (*InspectPartitionsResponse_Stretch) ProtoMessage() {}
 
 func (x *InspectPartitionsResponse_Stretch) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[96]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[99]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7498,7 +7689,7 @@ func (x *InspectPartitionsResponse_Stretch) ProtoReflect() protoreflect.Message 
 
 // Deprecated: Use InspectPartitionsResponse_Stretch.ProtoReflect.Descriptor instead.
 func (*InspectPartitionsResponse_Stretch) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{70, 2}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{73, 2}
 }
 
 func (x *InspectPartitionsResponse_Stretch) GetFirst() uint64 {
@@ -7530,7 +7721,7 @@ type InspectPartitionsResponse_Remnant struct {
 
 func (x *InspectPartitionsResponse_Remnant) Reset() {
 	*x = InspectPartitionsResponse_Remnant{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[97]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[100]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7542,7 +7733,7 @@ func (x *InspectPartitionsResponse_Remnant) String() string {
 func (*InspectPartitionsResponse_Remnant) ProtoMessage() {}
 
 func (x *InspectPartitionsResponse_Remnant) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[97]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[100]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7555,7 +7746,7 @@ func (x *InspectPartitionsResponse_Remnant) ProtoReflect() protoreflect.Message 
 
 // Deprecated: Use InspectPartitionsResponse_Remnant.ProtoReflect.Descriptor instead.
 func (*InspectPartitionsResponse_Remnant) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{70, 3}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{73, 3}
 }
 
 func (x *InspectPartitionsResponse_Remnant) GetCommitted() uint64 {
@@ -7589,7 +7780,7 @@ type InspectPartitionsResponse_Members struct {
 
 func (x *InspectPartitionsResponse_Members) Reset() {
 	*x = InspectPartitionsResponse_Members{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[98]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[101]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7601,7 +7792,7 @@ func (x *InspectPartitionsResponse_Members) String() string {
 func (*InspectPartitionsResponse_Members) ProtoMessage() {}
 
 func (x *InspectPartitionsResponse_Members) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[98]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[101]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7614,7 +7805,7 @@ func (x *InspectPartitionsResponse_Members) ProtoReflect() protoreflect.Message 
 
 // Deprecated: Use InspectPartitionsResponse_Members.ProtoReflect.Descriptor instead.
 func (*InspectPartitionsResponse_Members) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{70, 4}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{73, 4}
 }
 
 func (x *InspectPartitionsResponse_Members) GetMembers() []*Member {
@@ -8198,6 +8389,24 @@ const file_edgeward_v1_cluster_proto_rawDesc = "" +
 	"partitions\x12\x17\n" +
 	"\x04next\x18\x02 \x01(\rH\x00R\x04next\x88\x01\x01\x12'\n" +
 	"\x0fcatalog_version\x18\x03 \x01(\x04R\x0ecatalogVersionB\a\n" +
+	"\x05_next\"j\n" +
+	"\x16ListCopiedNamesRequest\x12\x1a\n" +
+	"\bkeyspace\x18\x01 \x01(\tR\bkeyspace\x12\x1e\n" +
+	"\n" +
+	"partitions\x18\x02 \x03(\fR\n" +
+	"partitions\x12\x14\n" +
+	"\x05start\x18\x03 \x01(\fR\x05start\"p\n" +
+	"\n" +
+	"CopiedName\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\fR\x02id\x12\x1c\n" +
+	"\tpartition\x18\x02 \x01(\fR\tpartition\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x03 \x01(\rR\n" +
+	"generation\x12\x14\n" +
+	"\x05ended\x18\x04 \x01(\bR\x05ended\"j\n" +
+	"\x17ListCopiedNamesResponse\x12-\n" +
+	"\x05names\x18\x01 \x03(\v2\x17.edgeward.v1.CopiedNameR\x05names\x12\x17\n" +
+	"\x04next\x18\x02 \x01(\fH\x00R\x04next\x88\x01\x01B\a\n" +
 	"\x05_next\"\xa5\x02\n" +
 	"\x18InspectPartitionsRequest\x12\x1a\n" +
 	"\bkeyspace\x18\x01 \x01(\tR\bkeyspace\x12\x1e\n" +
@@ -8295,7 +8504,7 @@ const file_edgeward_v1_cluster_proto_rawDesc = "" +
 	"\vACCESS_READ\x10\x00\x12\x0f\n" +
 	"\vACCESS_EDIT\x10\x01\x12\x10\n" +
 	"\fACCESS_WRITE\x10\x02\x12\x10\n" +
-	"\fACCESS_ADMIN\x10\x032\xbf\x17\n" +
+	"\fACCESS_ADMIN\x10\x032\x9d\x18\n" +
 	"\aCluster\x12E\n" +
 	"\vGetTopology\x12\x1f.edgeward.v1.GetTopologyRequest\x1a\x15.edgeward.v1.Topology\x12C\n" +
 	"\tGetStatus\x12\x1d.edgeward.v1.GetStatusRequest\x1a\x17.edgeward.v1.NodeStatus\x12V\n" +
@@ -8329,7 +8538,8 @@ const file_edgeward_v1_cluster_proto_rawDesc = "" +
 	"\x0eSealPartitions\x12\".edgeward.v1.SealPartitionsRequest\x1a#.edgeward.v1.SealPartitionsResponse\x12Y\n" +
 	"\x0eErasePartition\x12\".edgeward.v1.ErasePartitionRequest\x1a#.edgeward.v1.ErasePartitionResponse\x12_\n" +
 	"\x10RestorePartition\x12$.edgeward.v1.RestorePartitionRequest\x1a%.edgeward.v1.RestorePartitionResponse\x12P\n" +
-	"\vListRecords\x12\x1f.edgeward.v1.ListRecordsRequest\x1a .edgeward.v1.ListRecordsResponse\x12b\n" +
+	"\vListRecords\x12\x1f.edgeward.v1.ListRecordsRequest\x1a .edgeward.v1.ListRecordsResponse\x12\\\n" +
+	"\x0fListCopiedNames\x12#.edgeward.v1.ListCopiedNamesRequest\x1a$.edgeward.v1.ListCopiedNamesResponse\x12b\n" +
 	"\x11InspectPartitions\x12%.edgeward.v1.InspectPartitionsRequest\x1a&.edgeward.v1.InspectPartitionsResponse\x12J\n" +
 	"\tFenceZone\x12\x1d.edgeward.v1.FenceZoneRequest\x1a\x1e.edgeward.v1.FenceZoneResponse\x12b\n" +
 	"\x11WriteOffPartition\x12%.edgeward.v1.WriteOffPartitionRequest\x1a&.edgeward.v1.WriteOffPartitionResponse\x12_\n" +
@@ -8348,7 +8558,7 @@ func file_edgeward_v1_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_edgeward_v1_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 12)
-var file_edgeward_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 101)
+var file_edgeward_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 104)
 var file_edgeward_v1_cluster_proto_goTypes = []any{
 	(Access)(0),                               // 0: edgeward.v1.Access
 	(Keyspace_State)(0),                       // 1: edgeward.v1.Keyspace.State
@@ -8431,190 +8641,196 @@ var file_edgeward_v1_cluster_proto_goTypes = []any{
 	(*RestorePartitionResponse)(nil),          // 78: edgeward.v1.RestorePartitionResponse
 	(*ListRecordsRequest)(nil),                // 79: edgeward.v1.ListRecordsRequest
 	(*ListRecordsResponse)(nil),               // 80: edgeward.v1.ListRecordsResponse
-	(*InspectPartitionsRequest)(nil),          // 81: edgeward.v1.InspectPartitionsRequest
-	(*InspectPartitionsResponse)(nil),         // 82: edgeward.v1.InspectPartitionsResponse
-	(*FenceZoneRequest)(nil),                  // 83: edgeward.v1.FenceZoneRequest
-	(*FenceZoneResponse)(nil),                 // 84: edgeward.v1.FenceZoneResponse
-	(*WriteOffPartitionRequest)(nil),          // 85: edgeward.v1.WriteOffPartitionRequest
-	(*WriteOffPartitionResponse)(nil),         // 86: edgeward.v1.WriteOffPartitionResponse
-	(*RefoundDirectoryRequest)(nil),           // 87: edgeward.v1.RefoundDirectoryRequest
-	(*RefoundDirectoryResponse)(nil),          // 88: edgeward.v1.RefoundDirectoryResponse
-	(*Topology_Zone)(nil),                     // 89: edgeward.v1.Topology.Zone
-	(*Topology_Site)(nil),                     // 90: edgeward.v1.Topology.Site
-	(*Topology_Node)(nil),                     // 91: edgeward.v1.Topology.Node
-	(*Keyspace_Feed)(nil),                     // 92: edgeward.v1.Keyspace.Feed
-	(*Keyspace_Home)(nil),                     // 93: edgeward.v1.Keyspace.Home
-	(*NodeStatus_Peer)(nil),                   // 94: edgeward.v1.NodeStatus.Peer
-	(*NodeStatus_Certificate)(nil),            // 95: edgeward.v1.NodeStatus.Certificate
-	(*NodeStatus_Jump)(nil),                   // 96: edgeward.v1.NodeStatus.Jump
-	nil,                                       // 97: edgeward.v1.Stats.LeaderlessByKeyspaceEntry
-	nil,                                       // 98: edgeward.v1.Stats.ForkedEntry
-	(*ListPartitionsResponse_Entry)(nil),      // 99: edgeward.v1.ListPartitionsResponse.Entry
-	(*TradeRecord_Partner)(nil),               // 100: edgeward.v1.TradeRecord.Partner
-	nil,                                       // 101: edgeward.v1.ExportPartitionResponse.ProvisionalTtlsMsEntry
-	(*ExportChangesResponse_Party)(nil),       // 102: edgeward.v1.ExportChangesResponse.Party
-	(*ExportChangesResponse_Trade)(nil),       // 103: edgeward.v1.ExportChangesResponse.Trade
-	(*ExportChangesResponse_Sum)(nil),         // 104: edgeward.v1.ExportChangesResponse.Sum
-	nil,                                       // 105: edgeward.v1.RestorePartitionRequest.ProvisionalTtlsMsEntry
-	(*InspectPartitionsResponse_Record)(nil),  // 106: edgeward.v1.InspectPartitionsResponse.Record
-	(*InspectPartitionsResponse_Hashes)(nil),  // 107: edgeward.v1.InspectPartitionsResponse.Hashes
-	(*InspectPartitionsResponse_Stretch)(nil), // 108: edgeward.v1.InspectPartitionsResponse.Stretch
-	(*InspectPartitionsResponse_Remnant)(nil), // 109: edgeward.v1.InspectPartitionsResponse.Remnant
-	(*InspectPartitionsResponse_Members)(nil), // 110: edgeward.v1.InspectPartitionsResponse.Members
-	nil,            // 111: edgeward.v1.InspectPartitionsResponse.ZonesEntry
-	nil,            // 112: edgeward.v1.RefoundDirectoryRequest.GenerationsEntry
-	(*Item)(nil),   // 113: edgeward.v1.Item
-	(*Ballot)(nil), // 114: edgeward.v1.Ballot
-	(*Change)(nil), // 115: edgeward.v1.Change
-	(*Intent)(nil), // 116: edgeward.v1.Intent
+	(*ListCopiedNamesRequest)(nil),            // 81: edgeward.v1.ListCopiedNamesRequest
+	(*CopiedName)(nil),                        // 82: edgeward.v1.CopiedName
+	(*ListCopiedNamesResponse)(nil),           // 83: edgeward.v1.ListCopiedNamesResponse
+	(*InspectPartitionsRequest)(nil),          // 84: edgeward.v1.InspectPartitionsRequest
+	(*InspectPartitionsResponse)(nil),         // 85: edgeward.v1.InspectPartitionsResponse
+	(*FenceZoneRequest)(nil),                  // 86: edgeward.v1.FenceZoneRequest
+	(*FenceZoneResponse)(nil),                 // 87: edgeward.v1.FenceZoneResponse
+	(*WriteOffPartitionRequest)(nil),          // 88: edgeward.v1.WriteOffPartitionRequest
+	(*WriteOffPartitionResponse)(nil),         // 89: edgeward.v1.WriteOffPartitionResponse
+	(*RefoundDirectoryRequest)(nil),           // 90: edgeward.v1.RefoundDirectoryRequest
+	(*RefoundDirectoryResponse)(nil),          // 91: edgeward.v1.RefoundDirectoryResponse
+	(*Topology_Zone)(nil),                     // 92: edgeward.v1.Topology.Zone
+	(*Topology_Site)(nil),                     // 93: edgeward.v1.Topology.Site
+	(*Topology_Node)(nil),                     // 94: edgeward.v1.Topology.Node
+	(*Keyspace_Feed)(nil),                     // 95: edgeward.v1.Keyspace.Feed
+	(*Keyspace_Home)(nil),                     // 96: edgeward.v1.Keyspace.Home
+	(*NodeStatus_Peer)(nil),                   // 97: edgeward.v1.NodeStatus.Peer
+	(*NodeStatus_Certificate)(nil),            // 98: edgeward.v1.NodeStatus.Certificate
+	(*NodeStatus_Jump)(nil),                   // 99: edgeward.v1.NodeStatus.Jump
+	nil,                                       // 100: edgeward.v1.Stats.LeaderlessByKeyspaceEntry
+	nil,                                       // 101: edgeward.v1.Stats.ForkedEntry
+	(*ListPartitionsResponse_Entry)(nil),      // 102: edgeward.v1.ListPartitionsResponse.Entry
+	(*TradeRecord_Partner)(nil),               // 103: edgeward.v1.TradeRecord.Partner
+	nil,                                       // 104: edgeward.v1.ExportPartitionResponse.ProvisionalTtlsMsEntry
+	(*ExportChangesResponse_Party)(nil),       // 105: edgeward.v1.ExportChangesResponse.Party
+	(*ExportChangesResponse_Trade)(nil),       // 106: edgeward.v1.ExportChangesResponse.Trade
+	(*ExportChangesResponse_Sum)(nil),         // 107: edgeward.v1.ExportChangesResponse.Sum
+	nil,                                       // 108: edgeward.v1.RestorePartitionRequest.ProvisionalTtlsMsEntry
+	(*InspectPartitionsResponse_Record)(nil),  // 109: edgeward.v1.InspectPartitionsResponse.Record
+	(*InspectPartitionsResponse_Hashes)(nil),  // 110: edgeward.v1.InspectPartitionsResponse.Hashes
+	(*InspectPartitionsResponse_Stretch)(nil), // 111: edgeward.v1.InspectPartitionsResponse.Stretch
+	(*InspectPartitionsResponse_Remnant)(nil), // 112: edgeward.v1.InspectPartitionsResponse.Remnant
+	(*InspectPartitionsResponse_Members)(nil), // 113: edgeward.v1.InspectPartitionsResponse.Members
+	nil,            // 114: edgeward.v1.InspectPartitionsResponse.ZonesEntry
+	nil,            // 115: edgeward.v1.RefoundDirectoryRequest.GenerationsEntry
+	(*Item)(nil),   // 116: edgeward.v1.Item
+	(*Ballot)(nil), // 117: edgeward.v1.Ballot
+	(*Change)(nil), // 118: edgeward.v1.Change
+	(*Intent)(nil), // 119: edgeward.v1.Intent
 }
 var file_edgeward_v1_cluster_proto_depIdxs = []int32{
-	89,  // 0: edgeward.v1.Topology.zones:type_name -> edgeward.v1.Topology.Zone
+	92,  // 0: edgeward.v1.Topology.zones:type_name -> edgeward.v1.Topology.Zone
 	16,  // 1: edgeward.v1.ListKeyspacesResponse.keyspaces:type_name -> edgeward.v1.Keyspace
-	93,  // 2: edgeward.v1.Keyspace.homes:type_name -> edgeward.v1.Keyspace.Home
+	96,  // 2: edgeward.v1.Keyspace.homes:type_name -> edgeward.v1.Keyspace.Home
 	1,   // 3: edgeward.v1.Keyspace.state:type_name -> edgeward.v1.Keyspace.State
-	92,  // 4: edgeward.v1.Keyspace.feed:type_name -> edgeward.v1.Keyspace.Feed
+	95,  // 4: edgeward.v1.Keyspace.feed:type_name -> edgeward.v1.Keyspace.Feed
 	0,   // 5: edgeward.v1.Rule.access:type_name -> edgeward.v1.Access
 	20,  // 6: edgeward.v1.Grant.rules:type_name -> edgeward.v1.Rule
 	20,  // 7: edgeward.v1.SigningKey.rules:type_name -> edgeward.v1.Rule
 	22,  // 8: edgeward.v1.ListSigningKeysResponse.keys:type_name -> edgeward.v1.SigningKey
 	2,   // 9: edgeward.v1.NodeStatus.phase:type_name -> edgeward.v1.NodeStatus.Phase
-	94,  // 10: edgeward.v1.NodeStatus.peers:type_name -> edgeward.v1.NodeStatus.Peer
+	97,  // 10: edgeward.v1.NodeStatus.peers:type_name -> edgeward.v1.NodeStatus.Peer
 	38,  // 11: edgeward.v1.NodeStatus.stats:type_name -> edgeward.v1.Stats
 	40,  // 12: edgeward.v1.NodeStatus.totals:type_name -> edgeward.v1.Totals
 	41,  // 13: edgeward.v1.NodeStatus.events:type_name -> edgeward.v1.EventCounts
-	95,  // 14: edgeward.v1.NodeStatus.certificates:type_name -> edgeward.v1.NodeStatus.Certificate
-	96,  // 15: edgeward.v1.NodeStatus.refused_jump:type_name -> edgeward.v1.NodeStatus.Jump
-	97,  // 16: edgeward.v1.Stats.leaderless_by_keyspace:type_name -> edgeward.v1.Stats.LeaderlessByKeyspaceEntry
+	98,  // 14: edgeward.v1.NodeStatus.certificates:type_name -> edgeward.v1.NodeStatus.Certificate
+	99,  // 15: edgeward.v1.NodeStatus.refused_jump:type_name -> edgeward.v1.NodeStatus.Jump
+	100, // 16: edgeward.v1.Stats.leaderless_by_keyspace:type_name -> edgeward.v1.Stats.LeaderlessByKeyspaceEntry
 	39,  // 17: edgeward.v1.Stats.stranded:type_name -> edgeward.v1.Stranded
-	98,  // 18: edgeward.v1.Stats.forked:type_name -> edgeward.v1.Stats.ForkedEntry
+	101, // 18: edgeward.v1.Stats.forked:type_name -> edgeward.v1.Stats.ForkedEntry
 	4,   // 19: edgeward.v1.SetNodeStateRequest.state:type_name -> edgeward.v1.SetNodeStateRequest.State
-	99,  // 20: edgeward.v1.ListPartitionsResponse.entries:type_name -> edgeward.v1.ListPartitionsResponse.Entry
-	99,  // 21: edgeward.v1.ListPartitionsResponse.registries:type_name -> edgeward.v1.ListPartitionsResponse.Entry
-	106, // 22: edgeward.v1.ListPartitionsResponse.epitaphs:type_name -> edgeward.v1.InspectPartitionsResponse.Record
+	102, // 20: edgeward.v1.ListPartitionsResponse.entries:type_name -> edgeward.v1.ListPartitionsResponse.Entry
+	102, // 21: edgeward.v1.ListPartitionsResponse.registries:type_name -> edgeward.v1.ListPartitionsResponse.Entry
+	109, // 22: edgeward.v1.ListPartitionsResponse.epitaphs:type_name -> edgeward.v1.InspectPartitionsResponse.Record
 	56,  // 23: edgeward.v1.PartitionSummary.issue_times:type_name -> edgeward.v1.TimeRange
 	55,  // 24: edgeward.v1.PartitionSummary.trades:type_name -> edgeward.v1.TradeRecord
-	100, // 25: edgeward.v1.TradeRecord.partners:type_name -> edgeward.v1.TradeRecord.Partner
+	103, // 25: edgeward.v1.TradeRecord.partners:type_name -> edgeward.v1.TradeRecord.Partner
 	5,   // 26: edgeward.v1.ExportPartitionRequest.part:type_name -> edgeward.v1.ExportPartitionRequest.Part
 	54,  // 27: edgeward.v1.ExportPartitionResponse.summary:type_name -> edgeward.v1.PartitionSummary
-	113, // 28: edgeward.v1.ExportPartitionResponse.items:type_name -> edgeward.v1.Item
-	101, // 29: edgeward.v1.ExportPartitionResponse.provisional_ttls_ms:type_name -> edgeward.v1.ExportPartitionResponse.ProvisionalTtlsMsEntry
-	114, // 30: edgeward.v1.ExportPartitionResponse.stamp:type_name -> edgeward.v1.Ballot
+	116, // 28: edgeward.v1.ExportPartitionResponse.items:type_name -> edgeward.v1.Item
+	104, // 29: edgeward.v1.ExportPartitionResponse.provisional_ttls_ms:type_name -> edgeward.v1.ExportPartitionResponse.ProvisionalTtlsMsEntry
+	117, // 30: edgeward.v1.ExportPartitionResponse.stamp:type_name -> edgeward.v1.Ballot
 	66,  // 31: edgeward.v1.ExportPartitionResponse.gaps:type_name -> edgeward.v1.Gap
 	65,  // 32: edgeward.v1.ExportPartitionResponse.ends:type_name -> edgeward.v1.End
-	115, // 33: edgeward.v1.ExportChangesResponse.changes:type_name -> edgeward.v1.Change
-	103, // 34: edgeward.v1.ExportChangesResponse.trades:type_name -> edgeward.v1.ExportChangesResponse.Trade
+	118, // 33: edgeward.v1.ExportChangesResponse.changes:type_name -> edgeward.v1.Change
+	106, // 34: edgeward.v1.ExportChangesResponse.trades:type_name -> edgeward.v1.ExportChangesResponse.Trade
 	54,  // 35: edgeward.v1.ExportChangesResponse.expiries:type_name -> edgeward.v1.PartitionSummary
-	104, // 36: edgeward.v1.ExportChangesResponse.sums:type_name -> edgeward.v1.ExportChangesResponse.Sum
+	107, // 36: edgeward.v1.ExportChangesResponse.sums:type_name -> edgeward.v1.ExportChangesResponse.Sum
 	16,  // 37: edgeward.v1.BeginEditionsRequest.keyspaces:type_name -> edgeward.v1.Keyspace
 	6,   // 38: edgeward.v1.Editions.stage:type_name -> edgeward.v1.Editions.Stage
 	7,   // 39: edgeward.v1.AdvanceEditionsRequest.step:type_name -> edgeward.v1.AdvanceEditionsRequest.Step
 	8,   // 40: edgeward.v1.RestorePartitionRequest.replaces:type_name -> edgeward.v1.RestorePartitionRequest.Replaces
 	54,  // 41: edgeward.v1.RestorePartitionRequest.source:type_name -> edgeward.v1.PartitionSummary
-	113, // 42: edgeward.v1.RestorePartitionRequest.items:type_name -> edgeward.v1.Item
-	105, // 43: edgeward.v1.RestorePartitionRequest.provisional_ttls_ms:type_name -> edgeward.v1.RestorePartitionRequest.ProvisionalTtlsMsEntry
+	116, // 42: edgeward.v1.RestorePartitionRequest.items:type_name -> edgeward.v1.Item
+	108, // 43: edgeward.v1.RestorePartitionRequest.provisional_ttls_ms:type_name -> edgeward.v1.RestorePartitionRequest.ProvisionalTtlsMsEntry
 	77,  // 44: edgeward.v1.RestorePartitionRequest.entries:type_name -> edgeward.v1.RebuiltEntry
 	9,   // 45: edgeward.v1.RestorePartitionRequest.guard:type_name -> edgeward.v1.RestorePartitionRequest.Guard
 	10,  // 46: edgeward.v1.RestorePartitionResponse.outcome:type_name -> edgeward.v1.RestorePartitionResponse.Outcome
 	55,  // 47: edgeward.v1.RestorePartitionResponse.trades:type_name -> edgeward.v1.TradeRecord
-	114, // 48: edgeward.v1.InspectPartitionsRequest.saved_stamp:type_name -> edgeward.v1.Ballot
-	106, // 49: edgeward.v1.InspectPartitionsResponse.records:type_name -> edgeward.v1.InspectPartitionsResponse.Record
-	111, // 50: edgeward.v1.InspectPartitionsResponse.zones:type_name -> edgeward.v1.InspectPartitionsResponse.ZonesEntry
-	112, // 51: edgeward.v1.RefoundDirectoryRequest.generations:type_name -> edgeward.v1.RefoundDirectoryRequest.GenerationsEntry
-	51,  // 52: edgeward.v1.RefoundDirectoryRequest.members:type_name -> edgeward.v1.Member
-	90,  // 53: edgeward.v1.Topology.Zone.sites:type_name -> edgeward.v1.Topology.Site
-	91,  // 54: edgeward.v1.Topology.Site.nodes:type_name -> edgeward.v1.Topology.Node
-	3,   // 55: edgeward.v1.NodeStatus.Certificate.kind:type_name -> edgeward.v1.NodeStatus.Certificate.Kind
-	114, // 56: edgeward.v1.ListPartitionsResponse.Entry.floor:type_name -> edgeward.v1.Ballot
-	51,  // 57: edgeward.v1.ListPartitionsResponse.Entry.members:type_name -> edgeward.v1.Member
-	102, // 58: edgeward.v1.ExportChangesResponse.Trade.others:type_name -> edgeward.v1.ExportChangesResponse.Party
-	116, // 59: edgeward.v1.InspectPartitionsResponse.Record.live_intents:type_name -> edgeward.v1.Intent
-	110, // 60: edgeward.v1.InspectPartitionsResponse.Record.members:type_name -> edgeward.v1.InspectPartitionsResponse.Members
-	114, // 61: edgeward.v1.InspectPartitionsResponse.Record.floor:type_name -> edgeward.v1.Ballot
-	109, // 62: edgeward.v1.InspectPartitionsResponse.Record.remnant:type_name -> edgeward.v1.InspectPartitionsResponse.Remnant
-	11,  // 63: edgeward.v1.InspectPartitionsResponse.Record.health:type_name -> edgeward.v1.InspectPartitionsResponse.Health
-	107, // 64: edgeward.v1.InspectPartitionsResponse.Record.hashes:type_name -> edgeward.v1.InspectPartitionsResponse.Hashes
-	108, // 65: edgeward.v1.InspectPartitionsResponse.Hashes.stretches:type_name -> edgeward.v1.InspectPartitionsResponse.Stretch
-	114, // 66: edgeward.v1.InspectPartitionsResponse.Stretch.ballot:type_name -> edgeward.v1.Ballot
-	114, // 67: edgeward.v1.InspectPartitionsResponse.Remnant.stamp:type_name -> edgeward.v1.Ballot
-	51,  // 68: edgeward.v1.InspectPartitionsResponse.Members.members:type_name -> edgeward.v1.Member
-	12,  // 69: edgeward.v1.Cluster.GetTopology:input_type -> edgeward.v1.GetTopologyRequest
-	36,  // 70: edgeward.v1.Cluster.GetStatus:input_type -> edgeward.v1.GetStatusRequest
-	14,  // 71: edgeward.v1.Cluster.ListKeyspaces:input_type -> edgeward.v1.ListKeyspacesRequest
-	16,  // 72: edgeward.v1.Cluster.CreateKeyspace:input_type -> edgeward.v1.Keyspace
-	17,  // 73: edgeward.v1.Cluster.AlterKeyspace:input_type -> edgeward.v1.AlterKeyspaceRequest
-	18,  // 74: edgeward.v1.Cluster.DropKeyspace:input_type -> edgeward.v1.DropKeyspaceRequest
-	49,  // 75: edgeward.v1.Cluster.ListPartitions:input_type -> edgeward.v1.ListPartitionsRequest
-	23,  // 76: edgeward.v1.Cluster.ListSigningKeys:input_type -> edgeward.v1.ListSigningKeysRequest
-	22,  // 77: edgeward.v1.Cluster.AddSigningKey:input_type -> edgeward.v1.SigningKey
-	25,  // 78: edgeward.v1.Cluster.RetireSigningKey:input_type -> edgeward.v1.RetireSigningKeyRequest
-	26,  // 79: edgeward.v1.Cluster.RevokeToken:input_type -> edgeward.v1.RevokeTokenRequest
-	42,  // 80: edgeward.v1.Cluster.GetTopologyFile:input_type -> edgeward.v1.GetTopologyFileRequest
-	43,  // 81: edgeward.v1.Cluster.ApplyTopologyFile:input_type -> edgeward.v1.TopologyFile
-	44,  // 82: edgeward.v1.Cluster.SetNodeState:input_type -> edgeward.v1.SetNodeStateRequest
-	45,  // 83: edgeward.v1.Cluster.GetReliance:input_type -> edgeward.v1.GetRelianceRequest
-	47,  // 84: edgeward.v1.Cluster.Finalize:input_type -> edgeward.v1.FinalizeRequest
-	28,  // 85: edgeward.v1.Cluster.Vouch:input_type -> edgeward.v1.VouchRequest
-	30,  // 86: edgeward.v1.Cluster.AcceptTime:input_type -> edgeward.v1.AcceptTimeRequest
-	32,  // 87: edgeward.v1.Cluster.InstallCertificate:input_type -> edgeward.v1.InstallCertificateRequest
-	34,  // 88: edgeward.v1.Cluster.OpenSuccessor:input_type -> edgeward.v1.OpenSuccessorRequest
-	52,  // 89: edgeward.v1.Cluster.IdentifyCluster:input_type -> edgeward.v1.IdentifyClusterRequest
-	57,  // 90: edgeward.v1.Cluster.ExportPartition:input_type -> edgeward.v1.ExportPartitionRequest
-	59,  // 91: edgeward.v1.Cluster.ExportChanges:input_type -> edgeward.v1.ExportChangesRequest
-	61,  // 92: edgeward.v1.Cluster.KeepChanges:input_type -> edgeward.v1.KeepChangesRequest
-	63,  // 93: edgeward.v1.Cluster.MarkRecorder:input_type -> edgeward.v1.MarkRecorderRequest
-	67,  // 94: edgeward.v1.Cluster.TrackRestore:input_type -> edgeward.v1.TrackRestoreRequest
-	69,  // 95: edgeward.v1.Cluster.BeginEditions:input_type -> edgeward.v1.BeginEditionsRequest
-	71,  // 96: edgeward.v1.Cluster.AdvanceEditions:input_type -> edgeward.v1.AdvanceEditionsRequest
-	72,  // 97: edgeward.v1.Cluster.SealPartitions:input_type -> edgeward.v1.SealPartitionsRequest
-	74,  // 98: edgeward.v1.Cluster.ErasePartition:input_type -> edgeward.v1.ErasePartitionRequest
-	76,  // 99: edgeward.v1.Cluster.RestorePartition:input_type -> edgeward.v1.RestorePartitionRequest
-	79,  // 100: edgeward.v1.Cluster.ListRecords:input_type -> edgeward.v1.ListRecordsRequest
-	81,  // 101: edgeward.v1.Cluster.InspectPartitions:input_type -> edgeward.v1.InspectPartitionsRequest
-	83,  // 102: edgeward.v1.Cluster.FenceZone:input_type -> edgeward.v1.FenceZoneRequest
-	85,  // 103: edgeward.v1.Cluster.WriteOffPartition:input_type -> edgeward.v1.WriteOffPartitionRequest
-	87,  // 104: edgeward.v1.Cluster.RefoundDirectory:input_type -> edgeward.v1.RefoundDirectoryRequest
-	13,  // 105: edgeward.v1.Cluster.GetTopology:output_type -> edgeward.v1.Topology
-	37,  // 106: edgeward.v1.Cluster.GetStatus:output_type -> edgeward.v1.NodeStatus
-	15,  // 107: edgeward.v1.Cluster.ListKeyspaces:output_type -> edgeward.v1.ListKeyspacesResponse
-	16,  // 108: edgeward.v1.Cluster.CreateKeyspace:output_type -> edgeward.v1.Keyspace
-	16,  // 109: edgeward.v1.Cluster.AlterKeyspace:output_type -> edgeward.v1.Keyspace
-	19,  // 110: edgeward.v1.Cluster.DropKeyspace:output_type -> edgeward.v1.DropKeyspaceResponse
-	50,  // 111: edgeward.v1.Cluster.ListPartitions:output_type -> edgeward.v1.ListPartitionsResponse
-	24,  // 112: edgeward.v1.Cluster.ListSigningKeys:output_type -> edgeward.v1.ListSigningKeysResponse
-	22,  // 113: edgeward.v1.Cluster.AddSigningKey:output_type -> edgeward.v1.SigningKey
-	22,  // 114: edgeward.v1.Cluster.RetireSigningKey:output_type -> edgeward.v1.SigningKey
-	27,  // 115: edgeward.v1.Cluster.RevokeToken:output_type -> edgeward.v1.RevokeTokenResponse
-	43,  // 116: edgeward.v1.Cluster.GetTopologyFile:output_type -> edgeward.v1.TopologyFile
-	43,  // 117: edgeward.v1.Cluster.ApplyTopologyFile:output_type -> edgeward.v1.TopologyFile
-	43,  // 118: edgeward.v1.Cluster.SetNodeState:output_type -> edgeward.v1.TopologyFile
-	46,  // 119: edgeward.v1.Cluster.GetReliance:output_type -> edgeward.v1.Reliance
-	48,  // 120: edgeward.v1.Cluster.Finalize:output_type -> edgeward.v1.FinalizeResponse
-	29,  // 121: edgeward.v1.Cluster.Vouch:output_type -> edgeward.v1.VouchResponse
-	31,  // 122: edgeward.v1.Cluster.AcceptTime:output_type -> edgeward.v1.AcceptTimeResponse
-	33,  // 123: edgeward.v1.Cluster.InstallCertificate:output_type -> edgeward.v1.InstallCertificateResponse
-	35,  // 124: edgeward.v1.Cluster.OpenSuccessor:output_type -> edgeward.v1.OpenSuccessorResponse
-	53,  // 125: edgeward.v1.Cluster.IdentifyCluster:output_type -> edgeward.v1.IdentifyClusterResponse
-	58,  // 126: edgeward.v1.Cluster.ExportPartition:output_type -> edgeward.v1.ExportPartitionResponse
-	60,  // 127: edgeward.v1.Cluster.ExportChanges:output_type -> edgeward.v1.ExportChangesResponse
-	62,  // 128: edgeward.v1.Cluster.KeepChanges:output_type -> edgeward.v1.KeepChangesResponse
-	64,  // 129: edgeward.v1.Cluster.MarkRecorder:output_type -> edgeward.v1.MarkRecorderResponse
-	68,  // 130: edgeward.v1.Cluster.TrackRestore:output_type -> edgeward.v1.TrackRestoreResponse
-	70,  // 131: edgeward.v1.Cluster.BeginEditions:output_type -> edgeward.v1.Editions
-	70,  // 132: edgeward.v1.Cluster.AdvanceEditions:output_type -> edgeward.v1.Editions
-	73,  // 133: edgeward.v1.Cluster.SealPartitions:output_type -> edgeward.v1.SealPartitionsResponse
-	75,  // 134: edgeward.v1.Cluster.ErasePartition:output_type -> edgeward.v1.ErasePartitionResponse
-	78,  // 135: edgeward.v1.Cluster.RestorePartition:output_type -> edgeward.v1.RestorePartitionResponse
-	80,  // 136: edgeward.v1.Cluster.ListRecords:output_type -> edgeward.v1.ListRecordsResponse
-	82,  // 137: edgeward.v1.Cluster.InspectPartitions:output_type -> edgeward.v1.InspectPartitionsResponse
-	84,  // 138: edgeward.v1.Cluster.FenceZone:output_type -> edgeward.v1.FenceZoneResponse
-	86,  // 139: edgeward.v1.Cluster.WriteOffPartition:output_type -> edgeward.v1.WriteOffPartitionResponse
-	88,  // 140: edgeward.v1.Cluster.RefoundDirectory:output_type -> edgeward.v1.RefoundDirectoryResponse
-	105, // [105:141] is the sub-list for method output_type
-	69,  // [69:105] is the sub-list for method input_type
-	69,  // [69:69] is the sub-list for extension type_name
-	69,  // [69:69] is the sub-list for extension extendee
-	0,   // [0:69] is the sub-list for field type_name
+	82,  // 48: edgeward.v1.ListCopiedNamesResponse.names:type_name -> edgeward.v1.CopiedName
+	117, // 49: edgeward.v1.InspectPartitionsRequest.saved_stamp:type_name -> edgeward.v1.Ballot
+	109, // 50: edgeward.v1.InspectPartitionsResponse.records:type_name -> edgeward.v1.InspectPartitionsResponse.Record
+	114, // 51: edgeward.v1.InspectPartitionsResponse.zones:type_name -> edgeward.v1.InspectPartitionsResponse.ZonesEntry
+	115, // 52: edgeward.v1.RefoundDirectoryRequest.generations:type_name -> edgeward.v1.RefoundDirectoryRequest.GenerationsEntry
+	51,  // 53: edgeward.v1.RefoundDirectoryRequest.members:type_name -> edgeward.v1.Member
+	93,  // 54: edgeward.v1.Topology.Zone.sites:type_name -> edgeward.v1.Topology.Site
+	94,  // 55: edgeward.v1.Topology.Site.nodes:type_name -> edgeward.v1.Topology.Node
+	3,   // 56: edgeward.v1.NodeStatus.Certificate.kind:type_name -> edgeward.v1.NodeStatus.Certificate.Kind
+	117, // 57: edgeward.v1.ListPartitionsResponse.Entry.floor:type_name -> edgeward.v1.Ballot
+	51,  // 58: edgeward.v1.ListPartitionsResponse.Entry.members:type_name -> edgeward.v1.Member
+	105, // 59: edgeward.v1.ExportChangesResponse.Trade.others:type_name -> edgeward.v1.ExportChangesResponse.Party
+	119, // 60: edgeward.v1.InspectPartitionsResponse.Record.live_intents:type_name -> edgeward.v1.Intent
+	113, // 61: edgeward.v1.InspectPartitionsResponse.Record.members:type_name -> edgeward.v1.InspectPartitionsResponse.Members
+	117, // 62: edgeward.v1.InspectPartitionsResponse.Record.floor:type_name -> edgeward.v1.Ballot
+	112, // 63: edgeward.v1.InspectPartitionsResponse.Record.remnant:type_name -> edgeward.v1.InspectPartitionsResponse.Remnant
+	11,  // 64: edgeward.v1.InspectPartitionsResponse.Record.health:type_name -> edgeward.v1.InspectPartitionsResponse.Health
+	110, // 65: edgeward.v1.InspectPartitionsResponse.Record.hashes:type_name -> edgeward.v1.InspectPartitionsResponse.Hashes
+	111, // 66: edgeward.v1.InspectPartitionsResponse.Hashes.stretches:type_name -> edgeward.v1.InspectPartitionsResponse.Stretch
+	117, // 67: edgeward.v1.InspectPartitionsResponse.Stretch.ballot:type_name -> edgeward.v1.Ballot
+	117, // 68: edgeward.v1.InspectPartitionsResponse.Remnant.stamp:type_name -> edgeward.v1.Ballot
+	51,  // 69: edgeward.v1.InspectPartitionsResponse.Members.members:type_name -> edgeward.v1.Member
+	12,  // 70: edgeward.v1.Cluster.GetTopology:input_type -> edgeward.v1.GetTopologyRequest
+	36,  // 71: edgeward.v1.Cluster.GetStatus:input_type -> edgeward.v1.GetStatusRequest
+	14,  // 72: edgeward.v1.Cluster.ListKeyspaces:input_type -> edgeward.v1.ListKeyspacesRequest
+	16,  // 73: edgeward.v1.Cluster.CreateKeyspace:input_type -> edgeward.v1.Keyspace
+	17,  // 74: edgeward.v1.Cluster.AlterKeyspace:input_type -> edgeward.v1.AlterKeyspaceRequest
+	18,  // 75: edgeward.v1.Cluster.DropKeyspace:input_type -> edgeward.v1.DropKeyspaceRequest
+	49,  // 76: edgeward.v1.Cluster.ListPartitions:input_type -> edgeward.v1.ListPartitionsRequest
+	23,  // 77: edgeward.v1.Cluster.ListSigningKeys:input_type -> edgeward.v1.ListSigningKeysRequest
+	22,  // 78: edgeward.v1.Cluster.AddSigningKey:input_type -> edgeward.v1.SigningKey
+	25,  // 79: edgeward.v1.Cluster.RetireSigningKey:input_type -> edgeward.v1.RetireSigningKeyRequest
+	26,  // 80: edgeward.v1.Cluster.RevokeToken:input_type -> edgeward.v1.RevokeTokenRequest
+	42,  // 81: edgeward.v1.Cluster.GetTopologyFile:input_type -> edgeward.v1.GetTopologyFileRequest
+	43,  // 82: edgeward.v1.Cluster.ApplyTopologyFile:input_type -> edgeward.v1.TopologyFile
+	44,  // 83: edgeward.v1.Cluster.SetNodeState:input_type -> edgeward.v1.SetNodeStateRequest
+	45,  // 84: edgeward.v1.Cluster.GetReliance:input_type -> edgeward.v1.GetRelianceRequest
+	47,  // 85: edgeward.v1.Cluster.Finalize:input_type -> edgeward.v1.FinalizeRequest
+	28,  // 86: edgeward.v1.Cluster.Vouch:input_type -> edgeward.v1.VouchRequest
+	30,  // 87: edgeward.v1.Cluster.AcceptTime:input_type -> edgeward.v1.AcceptTimeRequest
+	32,  // 88: edgeward.v1.Cluster.InstallCertificate:input_type -> edgeward.v1.InstallCertificateRequest
+	34,  // 89: edgeward.v1.Cluster.OpenSuccessor:input_type -> edgeward.v1.OpenSuccessorRequest
+	52,  // 90: edgeward.v1.Cluster.IdentifyCluster:input_type -> edgeward.v1.IdentifyClusterRequest
+	57,  // 91: edgeward.v1.Cluster.ExportPartition:input_type -> edgeward.v1.ExportPartitionRequest
+	59,  // 92: edgeward.v1.Cluster.ExportChanges:input_type -> edgeward.v1.ExportChangesRequest
+	61,  // 93: edgeward.v1.Cluster.KeepChanges:input_type -> edgeward.v1.KeepChangesRequest
+	63,  // 94: edgeward.v1.Cluster.MarkRecorder:input_type -> edgeward.v1.MarkRecorderRequest
+	67,  // 95: edgeward.v1.Cluster.TrackRestore:input_type -> edgeward.v1.TrackRestoreRequest
+	69,  // 96: edgeward.v1.Cluster.BeginEditions:input_type -> edgeward.v1.BeginEditionsRequest
+	71,  // 97: edgeward.v1.Cluster.AdvanceEditions:input_type -> edgeward.v1.AdvanceEditionsRequest
+	72,  // 98: edgeward.v1.Cluster.SealPartitions:input_type -> edgeward.v1.SealPartitionsRequest
+	74,  // 99: edgeward.v1.Cluster.ErasePartition:input_type -> edgeward.v1.ErasePartitionRequest
+	76,  // 100: edgeward.v1.Cluster.RestorePartition:input_type -> edgeward.v1.RestorePartitionRequest
+	79,  // 101: edgeward.v1.Cluster.ListRecords:input_type -> edgeward.v1.ListRecordsRequest
+	81,  // 102: edgeward.v1.Cluster.ListCopiedNames:input_type -> edgeward.v1.ListCopiedNamesRequest
+	84,  // 103: edgeward.v1.Cluster.InspectPartitions:input_type -> edgeward.v1.InspectPartitionsRequest
+	86,  // 104: edgeward.v1.Cluster.FenceZone:input_type -> edgeward.v1.FenceZoneRequest
+	88,  // 105: edgeward.v1.Cluster.WriteOffPartition:input_type -> edgeward.v1.WriteOffPartitionRequest
+	90,  // 106: edgeward.v1.Cluster.RefoundDirectory:input_type -> edgeward.v1.RefoundDirectoryRequest
+	13,  // 107: edgeward.v1.Cluster.GetTopology:output_type -> edgeward.v1.Topology
+	37,  // 108: edgeward.v1.Cluster.GetStatus:output_type -> edgeward.v1.NodeStatus
+	15,  // 109: edgeward.v1.Cluster.ListKeyspaces:output_type -> edgeward.v1.ListKeyspacesResponse
+	16,  // 110: edgeward.v1.Cluster.CreateKeyspace:output_type -> edgeward.v1.Keyspace
+	16,  // 111: edgeward.v1.Cluster.AlterKeyspace:output_type -> edgeward.v1.Keyspace
+	19,  // 112: edgeward.v1.Cluster.DropKeyspace:output_type -> edgeward.v1.DropKeyspaceResponse
+	50,  // 113: edgeward.v1.Cluster.ListPartitions:output_type -> edgeward.v1.ListPartitionsResponse
+	24,  // 114: edgeward.v1.Cluster.ListSigningKeys:output_type -> edgeward.v1.ListSigningKeysResponse
+	22,  // 115: edgeward.v1.Cluster.AddSigningKey:output_type -> edgeward.v1.SigningKey
+	22,  // 116: edgeward.v1.Cluster.RetireSigningKey:output_type -> edgeward.v1.SigningKey
+	27,  // 117: edgeward.v1.Cluster.RevokeToken:output_type -> edgeward.v1.RevokeTokenResponse
+	43,  // 118: edgeward.v1.Cluster.GetTopologyFile:output_type -> edgeward.v1.TopologyFile
+	43,  // 119: edgeward.v1.Cluster.ApplyTopologyFile:output_type -> edgeward.v1.TopologyFile
+	43,  // 120: edgeward.v1.Cluster.SetNodeState:output_type -> edgeward.v1.TopologyFile
+	46,  // 121: edgeward.v1.Cluster.GetReliance:output_type -> edgeward.v1.Reliance
+	48,  // 122: edgeward.v1.Cluster.Finalize:output_type -> edgeward.v1.FinalizeResponse
+	29,  // 123: edgeward.v1.Cluster.Vouch:output_type -> edgeward.v1.VouchResponse
+	31,  // 124: edgeward.v1.Cluster.AcceptTime:output_type -> edgeward.v1.AcceptTimeResponse
+	33,  // 125: edgeward.v1.Cluster.InstallCertificate:output_type -> edgeward.v1.InstallCertificateResponse
+	35,  // 126: edgeward.v1.Cluster.OpenSuccessor:output_type -> edgeward.v1.OpenSuccessorResponse
+	53,  // 127: edgeward.v1.Cluster.IdentifyCluster:output_type -> edgeward.v1.IdentifyClusterResponse
+	58,  // 128: edgeward.v1.Cluster.ExportPartition:output_type -> edgeward.v1.ExportPartitionResponse
+	60,  // 129: edgeward.v1.Cluster.ExportChanges:output_type -> edgeward.v1.ExportChangesResponse
+	62,  // 130: edgeward.v1.Cluster.KeepChanges:output_type -> edgeward.v1.KeepChangesResponse
+	64,  // 131: edgeward.v1.Cluster.MarkRecorder:output_type -> edgeward.v1.MarkRecorderResponse
+	68,  // 132: edgeward.v1.Cluster.TrackRestore:output_type -> edgeward.v1.TrackRestoreResponse
+	70,  // 133: edgeward.v1.Cluster.BeginEditions:output_type -> edgeward.v1.Editions
+	70,  // 134: edgeward.v1.Cluster.AdvanceEditions:output_type -> edgeward.v1.Editions
+	73,  // 135: edgeward.v1.Cluster.SealPartitions:output_type -> edgeward.v1.SealPartitionsResponse
+	75,  // 136: edgeward.v1.Cluster.ErasePartition:output_type -> edgeward.v1.ErasePartitionResponse
+	78,  // 137: edgeward.v1.Cluster.RestorePartition:output_type -> edgeward.v1.RestorePartitionResponse
+	80,  // 138: edgeward.v1.Cluster.ListRecords:output_type -> edgeward.v1.ListRecordsResponse
+	83,  // 139: edgeward.v1.Cluster.ListCopiedNames:output_type -> edgeward.v1.ListCopiedNamesResponse
+	85,  // 140: edgeward.v1.Cluster.InspectPartitions:output_type -> edgeward.v1.InspectPartitionsResponse
+	87,  // 141: edgeward.v1.Cluster.FenceZone:output_type -> edgeward.v1.FenceZoneResponse
+	89,  // 142: edgeward.v1.Cluster.WriteOffPartition:output_type -> edgeward.v1.WriteOffPartitionResponse
+	91,  // 143: edgeward.v1.Cluster.RefoundDirectory:output_type -> edgeward.v1.RefoundDirectoryResponse
+	107, // [107:144] is the sub-list for method output_type
+	70,  // [70:107] is the sub-list for method input_type
+	70,  // [70:70] is the sub-list for extension type_name
+	70,  // [70:70] is the sub-list for extension extendee
+	0,   // [0:70] is the sub-list for field type_name
 }
 
 func init() { file_edgeward_v1_cluster_proto_init() }
@@ -8636,15 +8852,16 @@ func file_edgeward_v1_cluster_proto_init() {
 	file_edgeward_v1_cluster_proto_msgTypes[55].OneofWrappers = []any{}
 	file_edgeward_v1_cluster_proto_msgTypes[59].OneofWrappers = []any{}
 	file_edgeward_v1_cluster_proto_msgTypes[68].OneofWrappers = []any{}
-	file_edgeward_v1_cluster_proto_msgTypes[87].OneofWrappers = []any{}
-	file_edgeward_v1_cluster_proto_msgTypes[94].OneofWrappers = []any{}
+	file_edgeward_v1_cluster_proto_msgTypes[71].OneofWrappers = []any{}
+	file_edgeward_v1_cluster_proto_msgTypes[90].OneofWrappers = []any{}
+	file_edgeward_v1_cluster_proto_msgTypes[97].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_edgeward_v1_cluster_proto_rawDesc), len(file_edgeward_v1_cluster_proto_rawDesc)),
 			NumEnums:      12,
-			NumMessages:   101,
+			NumMessages:   104,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

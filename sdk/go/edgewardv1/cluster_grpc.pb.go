@@ -55,6 +55,7 @@ const (
 	Cluster_ErasePartition_FullMethodName     = "/edgeward.v1.Cluster/ErasePartition"
 	Cluster_RestorePartition_FullMethodName   = "/edgeward.v1.Cluster/RestorePartition"
 	Cluster_ListRecords_FullMethodName        = "/edgeward.v1.Cluster/ListRecords"
+	Cluster_ListCopiedNames_FullMethodName    = "/edgeward.v1.Cluster/ListCopiedNames"
 	Cluster_InspectPartitions_FullMethodName  = "/edgeward.v1.Cluster/InspectPartitions"
 	Cluster_FenceZone_FullMethodName          = "/edgeward.v1.Cluster/FenceZone"
 	Cluster_WriteOffPartition_FullMethodName  = "/edgeward.v1.Cluster/WriteOffPartition"
@@ -140,6 +141,8 @@ type ClusterClient interface {
 	RestorePartition(ctx context.Context, in *RestorePartitionRequest, opts ...grpc.CallOption) (*RestorePartitionResponse, error)
 	// One page of the names of the partitions that this very node has a record of.
 	ListRecords(ctx context.Context, in *ListRecordsRequest, opts ...grpc.CallOption) (*ListRecordsResponse, error)
+	// One page of what this very node has copied from partitions of the directory, or from registries.
+	ListCopiedNames(ctx context.Context, in *ListCopiedNamesRequest, opts ...grpc.CallOption) (*ListCopiedNamesResponse, error)
 	// What this very node knows of some partitions.
 	InspectPartitions(ctx context.Context, in *InspectPartitionsRequest, opts ...grpc.CallOption) (*InspectPartitionsResponse, error)
 	// Makes a zone stop serving a keyspace, as soon as it hears of this.
@@ -481,6 +484,16 @@ func (c *clusterClient) ListRecords(ctx context.Context, in *ListRecordsRequest,
 	return out, nil
 }
 
+func (c *clusterClient) ListCopiedNames(ctx context.Context, in *ListCopiedNamesRequest, opts ...grpc.CallOption) (*ListCopiedNamesResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ListCopiedNamesResponse)
+	err := c.cc.Invoke(ctx, Cluster_ListCopiedNames_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *clusterClient) InspectPartitions(ctx context.Context, in *InspectPartitionsRequest, opts ...grpc.CallOption) (*InspectPartitionsResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(InspectPartitionsResponse)
@@ -600,6 +613,8 @@ type ClusterServer interface {
 	RestorePartition(context.Context, *RestorePartitionRequest) (*RestorePartitionResponse, error)
 	// One page of the names of the partitions that this very node has a record of.
 	ListRecords(context.Context, *ListRecordsRequest) (*ListRecordsResponse, error)
+	// One page of what this very node has copied from partitions of the directory, or from registries.
+	ListCopiedNames(context.Context, *ListCopiedNamesRequest) (*ListCopiedNamesResponse, error)
 	// What this very node knows of some partitions.
 	InspectPartitions(context.Context, *InspectPartitionsRequest) (*InspectPartitionsResponse, error)
 	// Makes a zone stop serving a keyspace, as soon as it hears of this.
@@ -716,6 +731,9 @@ func (UnimplementedClusterServer) RestorePartition(context.Context, *RestorePart
 }
 func (UnimplementedClusterServer) ListRecords(context.Context, *ListRecordsRequest) (*ListRecordsResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListRecords not implemented")
+}
+func (UnimplementedClusterServer) ListCopiedNames(context.Context, *ListCopiedNamesRequest) (*ListCopiedNamesResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListCopiedNames not implemented")
 }
 func (UnimplementedClusterServer) InspectPartitions(context.Context, *InspectPartitionsRequest) (*InspectPartitionsResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method InspectPartitions not implemented")
@@ -1326,6 +1344,24 @@ func _Cluster_ListRecords_Handler(srv interface{}, ctx context.Context, dec func
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Cluster_ListCopiedNames_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ListCopiedNamesRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ClusterServer).ListCopiedNames(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Cluster_ListCopiedNames_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ClusterServer).ListCopiedNames(ctx, req.(*ListCopiedNamesRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Cluster_InspectPartitions_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(InspectPartitionsRequest)
 	if err := dec(in); err != nil {
@@ -1532,6 +1568,10 @@ var Cluster_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ListRecords",
 			Handler:    _Cluster_ListRecords_Handler,
+		},
+		{
+			MethodName: "ListCopiedNames",
+			Handler:    _Cluster_ListCopiedNames_Handler,
 		},
 		{
 			MethodName: "InspectPartitions",

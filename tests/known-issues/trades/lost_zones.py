@@ -45,20 +45,4 @@ def match_ends_unheard() -> Verdict:
         return "item" in reply, f"a get in the finished match gives {reply}"
 
 
-def names_are_unknown() -> Verdict:
-    """The names are made with no cut. CONTROL=1: there are three zones."""
-    with Rig(zones=3 if CONTROL else 2, flags=["--no-follow"]) as rig:
-        rig.txn(3, "local/old", put("gold", 1))
-        backup = back_up(rig)
-        names = [f"player-{number:02}" for number in range(20)]
-        for name in names:
-            rig.txn(3, f"local/{name}", put("gold", 1))
-        time.sleep(20)
-        rig.kill(*rig.zones[1])
-        time.sleep(3)
-        said = must(rig, "lost", "restore", "z1", "--confirm", "z1", "--from", backup, "--empty-if-missing")
-        unnamed = [name for name in names if name not in said]
-        return bool(unnamed), f"{len(unnamed)} of {len(names)} lost partitions were never named"
-
-
 run(globals()[sys.argv[1]])

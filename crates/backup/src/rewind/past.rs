@@ -127,8 +127,8 @@ impl Past {
             {
                 // A match that is given up ends at the time of that, in microseconds, and its registry may be sound.
                 let ended = crate::survey::list(admin, edition, partition.clone()).await?;
-                let version =
-                    ended.highest_version.filter(|_| ended.entries.iter().any(|it| it.abandoned));
+                let has_lost_any = ended.entries.iter().any(|it| it.lost_with.is_some());
+                let version = ended.highest_version.filter(|_| has_lost_any);
                 self.present.losses.extend(version.map(|it| (partition.clone(), it / 1000)));
             }
             entries.retain(|it| !is_registry(&it.partition) || it.lost_with.is_some());

@@ -83,8 +83,8 @@ use tower::{Layer, Service, ServiceExt};
 
 use self::backlog::{Backlog, Backlogs};
 pub(crate) use self::cluster::{
-    OwnHost, announce_arrival, announce_host, announce_returns, drop_replication, finish_restores,
-    note_read_editions, renew_when_due,
+    NameCopies, OwnHost, announce_arrival, announce_host, announce_returns, drop_replication,
+    finish_restores, note_read_editions, renew_when_due,
 };
 pub use self::cluster::{proposed_host, settled_host};
 use self::connection::{Connection, NodeProof, SharedTurns};
@@ -139,7 +139,7 @@ impl Frontend {
     /// Lets in the holders of tokens that `founding_key`, or a key in the catalog, verifies. For a
     /// cluster without TLS.
     pub fn new(handle: NodeHandle, founding_key: &PublicKey, max_connections: u32) -> Self {
-        Self::with_tls(handle, founding_key, max_connections, MemoryBudget::USUAL, None)
+        Self::with_tls(handle, founding_key, max_connections, MemoryBudget::USUAL, None, None)
     }
 
     /// `tls` is for the questions that it puts to other nodes, and for renewals.
@@ -149,6 +149,7 @@ impl Frontend {
         max_connections: u32,
         memory: MemoryBudget,
         tls: Option<Tls>,
+        copies: Option<NameCopies>,
     ) -> Self {
         let (keys, is_plaintext) = (Arc::new(Keyring::new(founding_key)), tls.is_none());
         let others = Arc::new(OtherNodes::new(handle.clone(), tls.clone()));
@@ -163,7 +164,12 @@ impl Frontend {
             (reflection().build_v1().expect(built), reflection().build_v1alpha().expect(built));
         let data = DataServer::new(data::Service).max_decoding_message_size(MAX_REQUEST_BYTES);
         let grpc = Routes::new(data)
-            .add_service(ClusterServer::new(cluster::Service { keys: keys.clone(), others, tls }))
+            .add_service(ClusterServer::new(cluster::Service {
+                keys: keys.clone(),
+                others,
+                tls,
+                copies,
+            }))
             .add_service(ConsoleServer::new(overview))
             .add_service(v1.max_decoding_message_size(MAX_NAME_MESSAGE_BYTES))
             .add_service(v1alpha.max_decoding_message_size(MAX_NAME_MESSAGE_BYTES))

@@ -183,6 +183,16 @@ fn has_forgotten(ended: &Descriptor, operation: &Operation, id: RequestId, now_m
     }
 }
 
+/// Whether it restores a name that was written off to nothing, and ends it at once. Only a feed can see that.
+fn tells_of_loss(ended: &Descriptor, operation: &Operation) -> bool {
+    let Operation::Write { body, .. } = operation else { return false };
+    let is_end = |it: Restore| {
+        (it.number == 0 && it.is_last && it.items.is_empty() && it.unsettled.is_empty())
+            && it.source.expires_at_ms.is_some_and(|at_ms| at_ms <= 1)
+    };
+    ended.lost_with.is_some() && body.restore().is_some_and(is_end)
+}
+
 /// What a name that has a directory tombstone or no entry answers, or `None` if the operation creates
 /// a partition. `may_be_issued` is false once the registry has refused the request ID in the name.
 /// Its next generation will begin at the version `least` or above.
@@ -201,7 +211,9 @@ pub(super) fn answer(
         Operation::Write { body, .. } if body.is_seal() => {
             return Some(Ok(Answer::Written(Written::nothing(version))));
         }
-        _ if issued.is_some_and(|name| name.ends_ms() <= now_ms) => {
+        _ if issued.is_some_and(|name| name.ends_ms() <= now_ms)
+            && !descriptor.as_ref().is_some_and(|it| tells_of_loss(it, operation)) =>
+        {
             return Some(Err(ended(operation)));
         }
         Operation::Write { id, .. }

@@ -208,6 +208,11 @@ async fn a_lost_partition_that_nothing_is_left_of_uses_no_version_again() {
     let unsaved = Vec::from_iter((0..12).map(|it| inside.partition("local", format!("young{it}"))));
     try_join_all(unsaved.iter().map(|it| it.put("gold", "1").into_future())).await.unwrap();
     cluster.zone("z1").into_iter().for_each(|node| cluster.kill(node).unwrap());
+    for node in cluster.zone("z0") {
+        // As if they had been made just before the loss.
+        fs::rename(cluster.data_folder(node).join("names"), cluster.data_folder(node).join("gone"))
+            .ok();
+    }
     let named =
         names(&cluster.run("lost restore z1 --confirm z1 --empty-if-missing")["restored"]).len();
     assert!(named < unsaved.len());

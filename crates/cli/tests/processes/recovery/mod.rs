@@ -1,6 +1,7 @@
 //! Backups, restores, a zone that is gone for good, and partitions that retire.
 
 mod backup;
+mod copied_names;
 mod copies;
 mod cut;
 mod damaged;

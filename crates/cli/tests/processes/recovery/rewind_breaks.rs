@@ -65,7 +65,8 @@ async fn a_rewind_reaches_before_a_lost_zone_only_as_far_as_the_recorder_had_com
 
     let risks = cluster.risks(&rewind(&unsaved));
     assert!(risks.iter().any(|it| it.contains("local/ada") && it.contains("lost")), "{risks:?}");
-    assert!(risks.iter().any(|it| it.contains("~z0 may have lost a match")), "{risks:?}");
+    let game = str::from_utf8(game.name()).unwrap();
+    assert!(risks.iter().any(|it| it.contains(game) && it.contains("lost")), "{risks:?}");
     let ada = cluster.client_at("z0-s0").await.partition("local", "ada");
     ada.put("gold", "3").await.unwrap();
     cluster.run(&rewind(&saved));

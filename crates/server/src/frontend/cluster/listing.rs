@@ -64,7 +64,7 @@ impl Recovery {
                 }
                 let list = match name {
                     _ if !keyspaces.contains(&**its_keyspace)
-                        || !is_listed(&listing, with_ended, agreed_ms) =>
+                        || !self.shows(&listing, with_ended, agreed_ms) =>
                     {
                         continue;
                     }
@@ -94,6 +94,14 @@ impl Recovery {
             ..self.fences_listed(&keyspace)
         };
         Ok(api::ListPartitionsResponse { entries, next_page_token, registries, epitaphs, ..rest })
+    }
+
+    /// A recovery also sees every name that was written off, if a feed has yet to be given a record of that.
+    fn shows(&self, listing: &Listing, with_ended: bool, agreed_ms: Option<u64>) -> bool {
+        let edition = listing.address.keyspace();
+        is_listed(listing, with_ended, agreed_ms)
+            || (with_ended && listing.members.is_empty() && listing.lost_with.is_some())
+                && (self.catalog.feed(edition).is_some() && self.catalog.is_published(edition))
     }
 
     /// A registry is read like a directory that has one partition.

@@ -14,6 +14,7 @@ mod homes;
 mod keyspaces;
 mod listing;
 mod membership;
+mod name_copies;
 mod outcomes;
 mod own_host;
 mod page_tokens;
@@ -45,6 +46,7 @@ use tonic::{Request, Response, Status};
 
 use self::catalog::change_catalog;
 pub(crate) use self::finishing::finish_restores;
+pub(crate) use self::name_copies::NameCopies;
 pub(crate) use self::own_host::{OwnHost, announce_host};
 pub use self::own_host::{proposed_host, settled_host};
 pub(crate) use self::read_editions::note_read_editions;
@@ -70,6 +72,7 @@ pub(super) struct Service {
     pub(super) keys: Arc<Keyring>,
     pub(super) others: Arc<OtherNodes>,
     pub(super) tls: Option<Tls>,
+    pub(super) copies: Option<NameCopies>,
 }
 
 type Answer<T> = Result<Response<T>, Status>;
@@ -339,6 +342,14 @@ impl Cluster for Service {
         request: Request<api::ListRecordsRequest>,
     ) -> Answer<api::ListRecordsResponse> {
         Ok(Response::new(Recovery::of(&request)?.records(request.into_inner()).await?))
+    }
+
+    async fn list_copied_names(
+        &self,
+        request: Request<api::ListCopiedNamesRequest>,
+    ) -> Answer<api::ListCopiedNamesResponse> {
+        let (copies, recovery) = (self.copies.as_ref(), Recovery::of(&request)?);
+        Ok(Response::new(NameCopies::list(copies, recovery, request.into_inner()).await?))
     }
 
     async fn inspect_partitions(

@@ -502,7 +502,11 @@ impl Recovery {
     }
 
     /// The same, and an admin of all keyspaces may name the system's.
-    async fn admit_or_system(&self, keyspace: &str, action: Option<&str>) -> Result<String, Error> {
+    pub(super) async fn admit_or_system(
+        &self,
+        keyspace: &str,
+        action: Option<&str>,
+    ) -> Result<String, Error> {
         match keyspace {
             SYSTEM_KEYSPACE => self
                 .caller
