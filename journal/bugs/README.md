@@ -227,6 +227,7 @@ Tokens that had ended, and clients that could stop a node.
 
 ## Recovery
 
+- [A rewind took two keyspaces from two sides of a restore](keyspaces-on-two-sides-of-a-restore.md), and misjudged what was absent.
 - [`lost restore` can leave half of a trade](half-a-trade-after-a-loss.md). Open.
 - [A rebuilt directory forgot the names in another location's backup](a-backup-in-another-location.md)
 - [`lost restore` took a live match for one that had ended](a-birth-that-a-slow-clock-dated.md)

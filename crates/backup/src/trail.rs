@@ -30,6 +30,8 @@ const LABEL: &str = "recorder.json";
 /// A file has this, the BLAKE3 hash of the rest, and a [`FeedResponse`], whose receipt is the name of the file before.
 /// Its lag is how far the date in the file's name was ahead of the agreed time.
 const MAGIC: &[u8] = b"edgeward trail 1\n";
+/// What the first file has in place of that name.
+const FIRST: &str = "none";
 /// How far the agreed time may have gone back since a backup.
 const SKEW_MS: u64 = 600_000;
 /// What is kept besides, where a date is some machine's.
@@ -57,6 +59,14 @@ pub(crate) struct Filed {
     pub(crate) file_ms: u64,
     /// The agreed time at which it was written, or the other if that is not known.
     pub(crate) written_ms: u64,
+}
+
+/// What some files say of the ones before them.
+pub(crate) struct Links {
+    /// Those that are named, and are not there, each with its time.
+    pub(crate) missing: Vec<(u64, String)>,
+    /// Whether each names one, or is the trail's first. Those of `bf22d2d2` name none.
+    pub(crate) are_whole: bool,
 }
 
 impl Trail {
@@ -191,6 +201,7 @@ impl Trail {
         previous: String,
     ) -> Result<String> {
         let time_ms = records.iter().map(|it| it.time_ms).fold(now.ms, u64::max);
+        let previous = if previous.is_empty() { FIRST.into() } else { previous };
         let (receipt, lag_ms) = (previous.into(), if now.is_agreed { time_ms - now.ms } else { 0 });
         let bytes = encode(&FeedResponse { records, receipt, lag_ms, ..FeedResponse::default() });
         let hour = hour_of(time_ms) + if now.is_agreed { "Z" } else { "" };
@@ -201,6 +212,12 @@ impl Trail {
     /// When its last file was written.
     pub async fn end_ms(&self) -> Result<Option<u64>> {
         Ok(self.last_file().await?.map(|it| it.0))
+    }
+
+    /// Whether it has a file from after this time, or a note that it has every change up to then.
+    pub(crate) async fn goes_beyond(&self, time_ms: u64) -> Result<bool> {
+        let has_passed = |it: &Note| matches!(it, Note::Passed(_, ms, _) if *ms >= time_ms);
+        Ok(self.notes().await?.1.iter().any(has_passed) || self.end_ms().await? > Some(time_ms))
     }
 
     /// Its time, and its name within the trail.
@@ -223,7 +240,8 @@ impl Trail {
         progress: impl Fn(u64, u64),
         mut visit: impl FnMut(u64, FeedRecord),
     ) -> Result<Vec<(u64, String)>> {
-        self.visit_filed(times_ms, progress, |filed, it| visit(filed.file_ms, it)).await
+        let visit = |filed: Filed, it| visit(filed.file_ms, it);
+        Ok(self.visit_filed(times_ms, progress, visit).await?.missing)
     }
 
     /// The same, with both times of each file.
@@ -232,7 +250,7 @@ impl Trail {
         times_ms: Range<u64>,
         progress: impl Fn(u64, u64),
         mut visit: impl FnMut(Filed, FeedRecord),
-    ) -> Result<Vec<(u64, String)>> {
+    ) -> Result<Links> {
         let (start_ms, (_, notes)) = (times_ms.start, self.notes().await?);
         let (times_ms, mut files) =
             (times_ms.start.saturating_sub(SKEW_MS)..times_ms.end, Vec::new());
@@ -272,7 +290,9 @@ impl Trail {
             }
         }
         let mut files = pin!(stream::iter(files).map(read).buffered(READS_AT_ONCE));
+        let mut are_whole = true;
         while let Some((file_ms, file)) = files.try_next().await? {
+            are_whole &= !file.receipt.is_empty();
             expect(&String::from_utf8_lossy(&file.receipt));
             let filed = Filed { file_ms, written_ms: file_ms.saturating_sub(file.lag_ms) };
             file.records.into_iter().for_each(|it| visit(filed, it));
@@ -286,7 +306,7 @@ impl Trail {
                 missing.push((time_ms, format!("{hour}/{file}")));
             }
         }
-        Ok(missing)
+        Ok(Links { missing, are_whole })
     }
 
     /// What it has of one partition from a time on, in order and with no repeats.

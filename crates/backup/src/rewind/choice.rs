@@ -84,7 +84,11 @@ impl<'a> Choice<'a> {
             return Err(first_error.expect("there is some trail"));
         };
         for (at, trail) in trails.into_iter().enumerate() {
-            if at == 0 || !is_own || admin.newest_keyspace(trail.keyspace()).await?.is_some() {
+            // One that has been dropped comes back if it was still followed at the moment.
+            if (at == 0 || !is_own || admin.newest_keyspace(trail.keyspace()).await?.is_some())
+                || trail.goes_beyond(as_of_ms).await?
+                    && trail.base(|it| this.suits(it)).await?.is_some()
+            {
                 this.trails.push(trail);
             }
         }

@@ -45,6 +45,8 @@ pub(super) struct Course {
     is_born_late: bool,
     /// Whether what it had at the moment has been erased since, so that no restore loads it.
     is_erased: bool,
+    /// Whether the recorder's word must do in place of the partition's.
+    is_vouched_for: bool,
     dates: Dates,
 }
 
@@ -95,6 +97,8 @@ pub(super) struct Coverage {
     pub(super) passed_ms: Option<u64>,
     /// Whether `bf22d2d2` may have deleted hours since the backup, which left no note of that.
     pub(super) may_be_pruned: bool,
+    /// Whether no partition could be asked, since the cluster lacks the edition, but any missing file would show.
+    pub(super) stands_alone: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -122,6 +126,7 @@ impl Course {
             grafts,
             is_born_late,
             is_erased,
+            is_vouched_for: false,
             dates: Dates::default(),
         }
     }
@@ -148,6 +153,8 @@ impl Course {
         match event {
             Event::Gap => _ = self.gaps.insert((version, record.step)),
             Event::State if is_late => {}
+            // A trade has found no keys. The name may have no partition, and so no chain to that version.
+            Event::Settings if !is_late && record.was_empty && !record.partners.is_empty() => {}
             _ if is_late && self.base.is_some_and(|base| point <= (base, 0)) => {
                 let late = (when == When::Late).then_some(version);
                 self.dates.saved_late = self.dates.saved_late.max(late);
@@ -190,8 +197,9 @@ impl Course {
 
     /// Sets its limit, once all records are noted.
     pub(super) fn close(&mut self, trail: Coverage, is_erased: impl FnOnce(u64) -> bool) {
-        let Coverage { passed_ms, may_be_pruned } = trail;
+        let Coverage { passed_ms, may_be_pruned, stands_alone } = trail;
         let passed_ms = passed_ms.filter(|_| !may_be_pruned);
+        self.is_vouched_for = stands_alone && passed_ms.is_some();
         for version in Vec::from_iter(self.restores.keys().copied()) {
             self.link(version, may_be_pruned);
         }
@@ -411,6 +419,7 @@ impl Course {
         let lacks_settings = gap.is_some_and(|it| it > (self.base(), 0) && Some(it) > self.early);
         let next = match (self.limit(), self.now) {
             (Some((_, next)), _) => next,
+            (None, Now::Absent) if self.is_vouched_for => Next::Nothing,
             (None, Now::Absent) => Next::Gone,
             (None, Now::Silent) => Next::Silent,
             (None, Now::Is { version, expires_at_ms, .. }) => {
@@ -429,7 +438,7 @@ impl Course {
         }
         match (self.now, self.limit()) {
             (Now::Is { version: own, is_deleted, .. }, _) => Some(is_deleted && own == version),
-            (Now::Absent, None) => Some(true),
+            (Now::Absent, None) if !self.is_vouched_for => Some(true),
             _ => self.issued_ms().is_none().then_some(false),
         }
     }

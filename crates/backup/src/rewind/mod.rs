@@ -82,6 +82,13 @@ impl Rewind {
                     all_fit = false;
                 }
             }
+            let starts = Vec::from_iter(keyspaces.iter().map(Past::start));
+            for past in &mut keyspaces {
+                if let Some(unfit) = all_fit.then(|| past.follow(&starts)).flatten() {
+                    choice.pass_over(&past.base, unfit);
+                    all_fit = false;
+                }
+            }
             if all_fit {
                 break (keyspaces, absent, moment);
             }
@@ -91,6 +98,17 @@ impl Rewind {
         };
         let doubts = moment.settle(is_wanted);
         keyspaces[0].doubts.extend(choice.doubt().into_iter().chain(doubts));
+        if target.takes_cut() && target.delete_others {
+            let goes_back = |name: &str| keyspaces.iter().any(|it| *it.name == *name);
+            for name in moment.undone_outside(goes_back) {
+                // The restore itself weighs those that still exist.
+                if admin.newest_keyspace(&name).await?.is_none() {
+                    keyspaces[0].doubts.push(format!(
+                        "the keyspace {name} has traded since that time, and cannot be brought back"
+                    ));
+                }
+            }
+        }
         let mut undone = Undone { as_of_ms, ..Undone::default() };
         for changes in moment.courses().iter().map(Course::undone).filter(|it| *it > 0) {
             (undone.changes, undone.partitions) = (undone.changes + changes, undone.partitions + 1);

@@ -291,16 +291,26 @@ impl Moment {
         }
     }
 
-    /// Each trade that is undone, as a line for each partition that it had changed.
-    pub(super) fn undone_trades(
-        &self,
-    ) -> impl Iterator<Item = impl Iterator<Item = (&Name, String)>> {
+    fn undone(&self) -> impl Iterator<Item = (&String, &Trade)> {
         let is_undone = |part: &Part| {
             let course = &self.courses[part.partition];
             !course.is_within(part.version) && !course.grafts(part.version)
         };
-        let undone = self.trades.iter().filter(move |(_, it)| it.parts.iter().all(is_undone));
-        undone.map(move |(id, Trade { size, partitions, parts, .. })| {
+        self.trades.iter().filter(move |(_, it)| it.parts.iter().all(is_undone))
+    }
+
+    /// The keyspaces that have a part in a trade that is undone, and do not go back.
+    pub(super) fn undone_outside(&self, goes_back: impl Fn(&str) -> bool) -> BTreeSet<Arc<str>> {
+        let partitions = self.undone().flat_map(|(_, it)| &it.partitions);
+        let keyspaces = partitions.map(|it| &self.courses[*it].name.keyspace);
+        keyspaces.filter(|it| !goes_back(it)).cloned().collect()
+    }
+
+    /// Each trade that is undone, as a line for each partition that it had changed.
+    pub(super) fn undone_trades(
+        &self,
+    ) -> impl Iterator<Item = impl Iterator<Item = (&Name, String)>> {
+        self.undone().map(move |(id, Trade { size, partitions, parts, .. })| {
             parts.iter().map(move |part| {
                 let others = partitions.iter().filter(|it| **it != part.partition);
                 let mut others =

@@ -19,14 +19,14 @@ use super::choice::{Replacement, Start, Unfit};
 use super::course::{Course, Coverage, Now, SKEW_MS};
 use super::images::{Images, Outcome};
 use super::moment::Moment;
-use super::succession::{Service, Succession};
+use super::succession::{Service, Side, Succession, Successor, side_of};
 use crate::clock::timestamp;
 use crate::cut::Name;
 use crate::image::{Image, edition_number};
 use crate::reach::Span;
 use crate::source::{Source, has_ended};
 use crate::supply::{About, Supply};
-use crate::trail::Filed;
+use crate::trail::{Filed, Links};
 use crate::{Admin, Backup, Erasures, Manifest, Target, Trail};
 
 /// For how long it waits for a recorder to save what the partitions had when they were asked.
@@ -59,6 +59,8 @@ struct Present {
     /// The number of the one that serves. `None` if the backup is another cluster's.
     serving: Option<u64>,
     is_sealing: bool,
+    /// Of the backup's. The trail stands in for the catalog once that is dropped.
+    successor: Option<Successor>,
     /// Where each partition is now. `None` if the edition is not there.
     zones: Option<BTreeMap<Bytes, Vec<String>>>,
     /// The registries that have been rebuilt or have lost a match, each with the time of the write-off.
@@ -95,7 +97,9 @@ impl Past {
         {
             this.present.serving = Some(edition_number(&serving.edition));
             this.present.is_sealing = serving.state() == State::Sealing;
-            if admin.newest_keyspace(this.manifest().address()).await?.is_some() {
+            if let Some(own) = admin.newest_keyspace(this.manifest().address()).await? {
+                let number = Some(own.replaced_by).filter(|it| *it > 0);
+                this.present.successor = number.map(|number| Successor { number, is_sure: true });
                 this.ask_partitions(admin, target, moment).await?;
             }
         }
@@ -104,6 +108,26 @@ impl Past {
 
     fn manifest(&self) -> &Manifest {
         &self.base.manifest
+    }
+
+    /// The number of the edition that it begins from, and whether it begins from nothing.
+    pub(super) fn start(&self) -> (u64, bool) {
+        (edition_number(self.manifest().address()), self.is_blank)
+    }
+
+    /// After its survey: whether it must go with others, whose [starts](Self::start) are among `all`.
+    pub(super) fn follow(&mut self, all: &[(u64, bool)]) -> Option<Unfit> {
+        match side_of(self.start().0, self.present.successor, all) {
+            Side::Before => {}
+            Side::After(number) => {
+                let (at_ms, successor) = (self.as_of_ms, Some(number));
+                return Some(Unfit::Replaced(Replacement { at_ms, successor }));
+            }
+            Side::Unknown => {
+                self.doubt(format!("a whole restore may have been replacing {} then", self.name));
+            }
+        }
+        None
     }
 
     fn name_of(&self, partition: &Bytes) -> Name {
@@ -182,13 +206,13 @@ impl Past {
         Ok(await_lag(age, async || feed.lag().await.ok()).await)
     }
 
-    /// Shows the records since its backup, of any edition. Returns the files that are missing, each with its time.
+    /// Shows the records since its backup, of any edition.
     async fn visit(
         &self,
         until_ms: u64,
         progress: impl Fn(u64, u64),
         mut visit: impl FnMut(Filed, FeedRecord),
-    ) -> Result<Vec<(u64, String)>> {
+    ) -> Result<Links> {
         let Span { since_ms, until_ms: end_ms } = self.span;
         // Each span counts the steps of a version afresh, and one before it has nothing that the backup lacks.
         let visit = |filed @ Filed { file_ms, .. }, it: FeedRecord| {
@@ -230,12 +254,15 @@ impl Past {
             succession.note(&it);
             self.is_own(&it, target).then(|| moment.note_filed(&name, (filed, passed_ms), it));
         };
-        let missing = self.visit(u64::MAX, progress, note).await?;
+        let Links { missing, are_whole } = self.visit(u64::MAX, progress, note).await?;
         let erasures = self.erasures().await?;
         let may_be_pruned = self.trail.may_be_pruned_past(self.manifest()).await?;
-        moment.close(&name, Coverage { passed_ms, may_be_pruned }, |name, version| {
-            erasures.took(name, version)
-        });
+        let stands_alone = are_whole && self.present.zones.is_none();
+        moment.close(
+            &name,
+            Coverage { passed_ms, may_be_pruned, stands_alone },
+            |name, version| erasures.took(name, version),
+        );
         if let Some(unfit) = self.judge_base(&succession, moment) {
             return Ok(Some(unfit));
         }
@@ -280,14 +307,16 @@ impl Past {
         let any = |has: fn(&Course) -> bool| {
             moment.courses().iter().any(|it| it.name.keyspace == name && has(it))
         };
-        let Present { serving, is_sealing, .. } = self.present;
-        let is_known = match succession
-            .judge(serving.map(|it| it == edition_number(&edition) && !is_sealing))
-        {
+        let Present { serving, is_sealing, successor, .. } = self.present;
+        let seen = succession.successor(serving).map(|number| Successor { number, is_sure: false });
+        self.present.successor = successor.or(seen);
+        let is_serving = serving.map(|it| it == edition_number(&edition) && !is_sealing);
+        let had_served = self.manifest().serving == Some(true) && !self.is_blank;
+        let is_known = match succession.judge(is_serving, had_served) {
             Service::Ended(at_ms) => {
                 return Some(Unfit::Replaced(Replacement {
                     at_ms,
-                    successor: succession.successor(serving),
+                    successor: self.present.successor.map(|it| it.number),
                 }));
             }
             _ if !self.manifest().agreed_time && any(Course::is_saved_late) => {

@@ -2,6 +2,12 @@
 //!
 //! **The rule: the catalog or a record must show that it served until then.** A backup can be taken of an edition
 //! long after it was replaced, so that the trail tells of no replacement shows nothing.
+//!
+//! A whole restore seals its keyspaces one after another. **It takes effect for all of them at the first seal of any.**
+//! Its editions have one number, so [`side_of`] has a keyspace follow any other that has begun from such an edition.
+//!
+//! An empty edition has nothing to seal. But if it served when it was backed up, the trail has all that came after. With
+//! no seal and no record of a later edition by then, the keyspace was the same whichever served.
 
 use edgeward_client::api::FeedRecord;
 use edgeward_client::api::feed_record::Event;
@@ -17,8 +23,9 @@ pub(super) struct Succession {
     /// Of the first change there. A key can expire in a hidden edition.
     changed_ms: u64,
     is_first_a_restore: bool,
-    /// The first later edition that has been sealed, and so had been published.
-    next_sealed: Option<u64>,
+    has_later_gap: bool,
+    /// The first later edition that has a record, and so had been published.
+    next_seen: Option<u64>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -29,10 +36,38 @@ pub(super) enum Service {
     Unknown,
 }
 
+/// The restore that has replaced an edition.
+#[derive(Clone, Copy)]
+pub(super) struct Successor {
+    pub(super) number: u64,
+    /// Whether the catalog says so. Otherwise an earlier restore may have, and left the keyspace empty.
+    pub(super) is_sure: bool,
+}
+
+/// Where a moment is, compared with the restore that has replaced an edition.
+#[derive(Debug, PartialEq, Eq)]
+pub(super) enum Side {
+    Before,
+    /// That of the edition with this number.
+    After(u64),
+    Unknown,
+}
+
+/// `others` are the editions that the other keyspaces begin from, each with whether only its seals show that it served.
+pub(super) fn side_of(edition: u64, successor: Option<Successor>, others: &[(u64, bool)]) -> Side {
+    let Some(Successor { number, is_sure }) = successor else { return Side::Before };
+    let may_be_its = |(it, is_new): &(u64, bool)| *is_new && (edition + 1..number).contains(it);
+    match others.iter().any(|it| it.0 == number) {
+        true => Side::After(number),
+        false if !is_sure && others.iter().any(may_be_its) => Side::Unknown,
+        false => Side::Before,
+    }
+}
+
 impl Succession {
     pub(super) fn new(edition: u64, time_ms: u64) -> Self {
         let [sealed_ms, loaded_ms, changed_ms] = [u64::MAX; 3];
-        let (has_late_record, is_first_a_restore, next_sealed) = Default::default();
+        let (has_late_record, is_first_a_restore, has_later_gap, next_seen) = Default::default();
         Self {
             edition,
             time_ms,
@@ -41,12 +76,17 @@ impl Succession {
             loaded_ms,
             changed_ms,
             is_first_a_restore,
-            next_sealed,
+            has_later_gap,
+            next_seen,
         }
     }
 
     pub(super) fn note(&mut self, record: &FeedRecord) {
         let (event, time_ms) = (record.event(), record.time_ms);
+        if record.edition > self.edition {
+            self.has_later_gap |= event == Event::Gap;
+            self.next_seen = self.next_seen.into_iter().chain([record.edition]).min();
+        }
         if record.edition == self.edition {
             self.has_late_record |= time_ms > self.time_ms;
             if event == Event::Replaced {
@@ -56,28 +96,28 @@ impl Succession {
             if time_ms < self.loaded_ms {
                 (self.loaded_ms, self.is_first_a_restore) = (time_ms, event == Event::Restored);
             }
-            if event == Event::Replaced {
-                self.next_sealed = self.next_sealed.into_iter().chain([record.edition]).min();
-            }
             if event == Event::Change && !record.request_id.is_empty() {
                 self.changed_ms = self.changed_ms.min(time_ms);
             }
         }
     }
 
-    /// The edition that served next, given the one that serves now.
+    /// The edition that served next, given the one that serves now. It passes over any that never had a partition.
     pub(super) fn successor(&self, serving: Option<u64>) -> Option<u64> {
-        self.next_sealed.or(serving.filter(|it| *it > self.edition))
+        self.next_seen.or(serving.filter(|it| *it > self.edition))
     }
 
-    /// `is_serving` is the catalog's word on the present. Another cluster has none.
-    pub(super) fn judge(&self, is_serving: Option<bool>) -> Service {
+    /// `is_serving` is the catalog's word on the present. Another cluster has none. `had_served` is the backup's.
+    pub(super) fn judge(&self, is_serving: Option<bool>, had_served: bool) -> Service {
         match is_serving {
             _ if self.sealed_ms <= self.time_ms => Service::Ended(self.sealed_ms),
             Some(true) => Service::Served,
             _ if self.has_late_record => Service::Served,
             _ if self.changed_ms <= self.time_ms => Service::Ended(self.changed_ms),
             _ if self.loaded_ms > self.time_ms && self.is_first_a_restore => Service::Served,
+            _ if self.loaded_ms > self.time_ms && had_served && !self.has_later_gap => {
+                Service::Served
+            }
             None if self.loaded_ms == u64::MAX => Service::Served,
             _ => Service::Unknown,
         }

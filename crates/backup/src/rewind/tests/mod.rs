@@ -19,7 +19,7 @@ use super::course::Now;
 use super::images::{Images, Outcome};
 use super::moment::Moment;
 use super::past::await_lag;
-use super::succession::{Service, Succession};
+use super::succession::{Service, Side, Succession, Successor, side_of};
 use crate::chain::Break;
 use crate::cut::Name;
 use crate::image::{Expiry, Held, Image};
@@ -400,7 +400,22 @@ fn something_must_show_that_the_edition_of_a_backup_served_at_the_moment() {
             let (event, request_id) = (event.into(), "a client's".into());
             succession.note(&FeedRecord { edition, event, time_ms, request_id, ..<_>::default() });
         }
-        assert_eq!(succession.judge(is_serving), expected, "{records:?}");
+        assert_eq!(succession.judge(is_serving, false), expected, "{records:?}");
+    }
+}
+
+#[test]
+fn a_keyspace_goes_with_any_other_that_its_restore_has_replaced() {
+    for (successor, other, expected) in [
+        (Some((5, false)), (5, true), Side::After(5)),
+        (Some((5, true)), (0, false), Side::Before),
+        (None, (5, true), Side::Before),
+        (Some((9, true)), (5, true), Side::Before),
+        (Some((9, false)), (5, false), Side::Before),
+        (Some((9, false)), (5, true), Side::Unknown),
+    ] {
+        let successor = successor.map(|(number, is_sure)| Successor { number, is_sure });
+        assert_eq!(side_of(0, successor, &[(0, false), other]), expected);
     }
 }
 

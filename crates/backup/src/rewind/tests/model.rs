@@ -68,7 +68,11 @@ fn rewind(world: &World, time_ms: u64, random: &mut SmallRng) -> Result<Vec<Stat
     for keyspace in ["local", "regional"] {
         moment.close(
             keyspace,
-            Coverage { passed_ms: Some(world.passed_ms(time_ms)), may_be_pruned: world.is_pruned },
+            Coverage {
+                passed_ms: Some(world.passed_ms(time_ms)),
+                may_be_pruned: world.is_pruned,
+                stands_alone: false,
+            },
             |name, version| version < erased[name],
         );
     }

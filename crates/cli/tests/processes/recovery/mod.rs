@@ -33,6 +33,7 @@ mod repeats;
 mod retire;
 mod rewind;
 mod rewind_breaks;
+mod rewound_editions;
 mod rolled;
 mod salvages;
 mod schedule;

@@ -15,7 +15,7 @@ use super::text;
 use crate::clients::until_well;
 use crate::support::{PATIENCE, TestCluster, until};
 
-fn rewind(time: &str) -> String {
+pub(super) fn rewind(time: &str) -> String {
     format!("restore backups --as-of {time} --overwrite --delete-others")
 }
 
@@ -29,7 +29,7 @@ impl TestCluster {
         list(self.folder().join("backups")).filter(is_trail).flat_map(list)
     }
 
-    fn until_noted_as_passed(&self, time: &str) {
+    pub(super) fn until_noted_as_passed(&self, time: &str) {
         let until_ms = |it: PathBuf| {
             let name = it.file_name()?.to_str()?.strip_prefix("passed.")?;
             // A file has that mark until it is whole, and a recorder that is killed then leaves no note.
