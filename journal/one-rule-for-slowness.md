@@ -31,7 +31,7 @@ That took three bits of the margin, from level 5. Below that a full node still r
 | the node | what follows |
 |---|---|
 | is full: inputs wait 700 µs for its work, and it has half a core | It sheds some leaders, and is not found slow |
-| is starved: it is woken 128 µs late on average | It gives 256 leaders a second to a far better neighbour, and stays a follower |
+| is starved: it is woken 128 µs late on average | It gives 256 leaders a second to [a far better follower](bugs/leaders-that-never-rested.md), and stays a follower |
 | is late for any other reason, or 32 ms later than that | It is slow, as [before](leaders-follow-health.md) |
 
 Leaders leave at one grade more than that at which they stay away. No follower that is slow or starved sets a window. A follower is replaced only if most neighbours find it slow, and never by a starved node.

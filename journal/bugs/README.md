@@ -507,5 +507,6 @@ Checks that were wrong, too kind, or dependent on timing.
 - [A partition was handed to a damaged replica](a-handoff-to-a-damaged-replica.md), again and again.
 - [Feeds and timers made turns that grew with their backlogs](turns-that-grew-with-a-backlog.md).
 - [A starved node kept its leaders during an outage](slow-in-a-storm.md), and a busy one lost them all.
+- [Leaders never rested among machines that are starved by turns](leaders-that-never-rested.md).
 - [A visitor drew a partition into a zone that was then lost](a-visitor-drew-a-partition-away.md).
 - [The lab's clusters of several machines ran at level 1](lab-at-the-first-level.md).

@@ -324,6 +324,7 @@ const CASES: &[(&[Given], &[Handoff])] = {
         (&[Starved(0), Rate(25_000.0), Moved(6)], &[(Shed, 3, [0, 3, 6])]),
         (&[Starved(0), Starved(3), Moved(6)], &[(Shed, 6, [0, 3, 6])]),
         (&[Starved(0), Serves(3, 16_000), Moved(6)], &[(Shed, 6, [0, 3, 6])]),
+        (&[Starved(0), Starved(3), Starved(6), Moved(6)], &[]),
         (&[Starved(0), Pinned(0)], &[]),
         (&[Starved(3), Drawn(1)], &[]),
         (&[Starved(0), Members([1, 3, 6])], &[]),
