@@ -15,9 +15,16 @@ The leader puts the grace in the 16 spare bits of each write's horizon. Any othe
 | Forget by the longest result time everywhere. | A short one would then free no budget for reads, and one keyspace with 24 hours would make every partition keep a day of results. |
 | A Bloom filter of forgotten IDs. | It saturates sooner than the pages fill, and would be in every head. |
 
-**What is left.** Any answer for a holder takes some bits for each of its writes in the decider's result time, which may be 86,400 times its own. So a leader gives no grace while its partition has over 4 MiB of results,
-about 150,000 writes, or over 1 MiB of remembered reads. Nor has a retired partition any. Those still refuse, which is an open bug.
+**Large results.** At first a leader gave no grace at all while its partition had over 4 MiB of results, or 1 MiB of remembered reads, which any busy shop has. It now shortens the grace so that all results fit 64 MiB.
+That is two minutes of 20,000 writes a second. An idle partition keeps them too, and a tick drops them once no trade can need them.
 
-**Test.** `trades::neighbours::a_trade_has_its_deciders_result_time_and_its_id_still_changes_a_holder_once`, and `senders::a_holder_knows_its_ids_for_the_grace_unless_their_results_have_been_dropped`.
+**What is left.** A holder gets a trade whose ID is older than its own result time. In one history a write under that ID has changed it, and the trade must be refused (P26). In the other none has, and it must be taken (P28).
+Telling them apart takes some bits for each write in the longest result time, which may be a day. A partition with 5,000 writes a second would keep 10 GB because of another keyspace's setting, and could not be moved or repaired. So beyond 64 MiB it refuses.
 
-**Cost.** It needs level 5. Where result times differ, a partition has up to 4 MiB more on disk and in its snapshots. A leader looks at every keyspace's result time for each write.
+A retired partition keeps only the spans of its IDs' times. [A patch](a-timely-trade-that-had-expired.patch) has a deleted partition wait out the grace before it retires. It mends that case, and was not kept.
+One keyspace with a day would make every `keyspace drop` wait a day, and a short result time would no longer free a name, as `retirement` shows by failing. A filter of IDs in the tombstone would stay for good, and fill after some dozens of writes.
+
+**Tests.** `trades::result_times`, `trades::neighbours::a_trade_has_its_deciders_result_time_and_its_id_still_changes_a_holder_once`, and `senders::a_holder_knows_its_ids_for_the_grace_unless_their_results_have_been_dropped`.
+Two stories of `results` assert that space is freed at the result time, and now give every keyspace the same one.
+
+**Cost.** It needs level 5. Where result times differ, a partition has up to 64 MiB more on disk and in its snapshots. A leader looks at every keyspace's result time for each write.

@@ -349,6 +349,13 @@ impl Cluster {
         self.publish(catalog)
     }
 
+    /// Gives every keyspace the plan's result time, so that none keeps results for the sake of another's trades.
+    pub fn share_result_time(&mut self) -> Result<(), Violation> {
+        let mut catalog = self.catalog.clone();
+        catalog.keyspaces.values_mut().for_each(|it| it.result_ttl_ms = self.plan.result_ttl_ms);
+        self.publish(catalog)
+    }
+
     /// Takes a keyspace out of the catalog for good, as the last step of a drop does.
     pub fn end_edition(&mut self, name: &str) -> Result<(), Violation> {
         let mut catalog = self.catalog.clone();

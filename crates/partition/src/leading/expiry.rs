@@ -268,6 +268,16 @@ pub(super) fn stamp(clock: Clock, view: View) -> Clock {
     }
 }
 
+/// Has the results that `clock` forgets kept for the longest result time of any trade, as far as there is room.
+#[inline]
+pub(super) fn with_grace(clock: Clock, keyspace: &str, core: &Core, view: View) -> Clock {
+    match (view.catalog().result_grace_ms(keyspace), core.content().cached()) {
+        (0, _) => clock,
+        (grace_ms, Some(state)) => state.grace(clock, grace_ms),
+        (grace_ms, None) => clock.with_grace(grace_ms),
+    }
+}
+
 /// The time by which results may be forgotten. Unless it is agreed, [`Writes::latest_horizon_ms`] must allow that too.
 #[inline]
 pub(super) fn time_for_results_ms(view: View) -> u64 {
@@ -287,6 +297,7 @@ fn step_for(items: &[Item], clock: Clock) -> Command {
 fn expire_or_retire(generation: &mut Generation, core: &mut Core, env: &mut Env) {
     let (view, now_ms) = (env.view(), env.view().agreed_ms());
     let clock = stamp(Clock::agreed(now_ms, result_ttl_ms(core, view)), view);
+    let clock = with_grace(clock, core.descriptor().keyspace, core, view);
     if retirement_ms(core, env).is_none_or(|at| at > now_ms) {
         let has_old_results = large_results_expiry_ms(core, view).is_some_and(|at| at <= now_ms);
         let horizon_ms = if has_old_results { clock.horizon_ms } else { 0 };
@@ -336,7 +347,12 @@ fn forget_large_results(
 /// When large results may be dropped. Only a command moves the horizon, so a partition that went
 /// idle would otherwise keep them on disk for good.
 fn large_results_expiry_ms(core: &Core, view: View) -> Option<u64> {
-    let issued_ms = core.content().cached()?.large_results_issued_ms()?;
+    let state = core.content().cached()?;
+    let graced_ms = || {
+        let grace_ms = || view.catalog().result_grace_ms(core.descriptor().keyspace);
+        state.large_graced_until_ms().map(|it| it.saturating_add(grace_ms() + Clock::GRACE_UNIT_MS))
+    };
+    let issued_ms = state.large_results_issued_ms().or_else(graced_ms)?;
     Some(issued_ms.saturating_add(result_ttl_ms(core, view) + 1))
 }
 

@@ -56,6 +56,7 @@ fn result_bytes(cluster: &mut Cluster, partition: usize) -> Result<u64, Violatio
 fn large_results_leave_memory_at_once_and_an_idle_partition_when_they_expire()
 -> Result<(), Violation> {
     let mut cluster = with_large_values(1)?;
+    cluster.share_result_time()?;
     start_reading(&mut cluster, 0, 24);
     cluster.wait(500)?;
     assert_eq!(result_bytes(&mut cluster, 0)? / MIB, 24);
@@ -72,6 +73,7 @@ fn large_results_leave_memory_at_once_and_an_idle_partition_when_they_expire()
 fn small_results_whose_ids_all_have_one_time_are_forgotten_once_they_are_many()
 -> Result<(), Violation> {
     let mut cluster = with_large_values(1)?;
+    cluster.share_result_time()?;
     let Operation::Write { id: first, .. } = cluster.draw_put(0) else {
         unreachable!("it is a put")
     };

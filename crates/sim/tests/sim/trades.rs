@@ -11,6 +11,7 @@ mod neighbours;
 mod order;
 mod request_ids;
 mod restores;
+mod result_times;
 
 use edgeward_node::{
     Address, Answer, Failure, Fate, IssuedName, Level, Listing, Operation, WriteOff,

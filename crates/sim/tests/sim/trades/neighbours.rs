@@ -151,29 +151,6 @@ fn a_trade_has_its_deciders_result_time_and_its_id_still_changes_a_holder_once()
 }
 
 #[test]
-#[should_panic(expected = "its decider still keeps such results")]
-fn open_bug_a_holder_with_large_results_and_a_short_result_time_refuses_a_timely_trade() {
-    let play = || -> Outcome {
-        let mut plan = calm();
-        plan.result_ttl_ms = 2000;
-        let mut market = Market::open_in([0, 1], plan)?;
-        let (bank, bob) = (Address::new("bank".into(), "vault".into()), market.bob.clone());
-        market.cluster.set_keyspace("bank", Some(Tolerance::LOCAL))?;
-        let parts = [(&bank, add("lent", 1)), (&bob, add("gold", 1))];
-        let loan = market.cluster.draw_trade(COORDINATOR, &parts);
-        let mut look = add("gems", 1);
-        let map = Action::Put { key: "map".into(), value: vec![7; 600_000].into(), ttl_ms: None };
-        look.actions.extend([map, Action::Get { key: "map".into() }]);
-        for _ in 0..5 {
-            market.write(3, &bob, &Write::Transaction(look.clone()))?.expect("it is calm");
-            market.cluster.wait(1000)?;
-        }
-        market.ask(loan)
-    };
-    play().expect("no rule is broken").expect("its decider still keeps such results");
-}
-
-#[test]
 fn large_stranded_holds_keep_out_no_trade_of_other_keys() {
     let play = || -> Outcome {
         let mut market = Market::open()?;
