@@ -9,7 +9,7 @@
 | Thirty trades a second cost 8,000 commits. | Attempts were repeated within 20 ms, however often. | The pause doubles, up to 1.3 s. That leaves 3,400, since attempts are still not charged for. | none in the project |
 | A player's trade with a large first part was refused for ever. | The second part met the first one's debt. | Only the first part can be refused for the rate. All are charged. | `a_players_trade_is_not_refused_for_the_debt_of_its_own_first_part` |
 | An observer's views drew a partition from its writer. | A view reads by writes, which counted as such, and lost the observer's mark. | They count as reads, and an observer's not at all. | `views_draw_no_partition_from_its_writer` |
-| Nodes that were low on disk refused views. | A get counted as growth, since its result is kept. | A view's is not kept, and passes. One that must hold a busy partition is still refused. | `a_view_is_served_by_nodes_that_are_low_on_room` |
+| Nodes that were low on disk refused views. | A get counted as growth, since its result is kept. | A view's is not kept, and passes. So does [one that must hold a busy partition](a-view-that-read-afresh.md). | `a_view_is_served_by_nodes_that_are_low_on_room` |
 | Those attempts were still free. | Only the front end can charge. | A player's call ends after four, retryably. That leaves 540 commits. | `a_players_call_pays_for_only_a_few_attempts` |
 | Views of a busy partition filled its budget for results. | Their preparations and decisions were remembered whole. | From level 3, large reads are left out. A coordinator that loses such an answer makes another attempt. | `views_of_busy_partitions_leave_no_values_among_the_results` |
 | Three stranded trades of 200 KB kept all others out of a partition. | The trades of one moment could take all its room for holds. | From level 3 they get a third of it. A head can be 1 MiB larger. Repeated outages can still fill it. | `large_stranded_holds_keep_out_no_trade_of_other_keys` |

@@ -179,6 +179,9 @@ pub struct Trade {
     /// The number of the part that its caller has chosen to decide it. No trade is sent to a peer.
     #[serde(skip)]
     pub decider: Option<u32>,
+    /// Whether its caller gave the ID, and so may send it again.
+    #[serde(skip)]
+    pub has_own_id: bool,
 }
 
 /// What a trade does in one partition.

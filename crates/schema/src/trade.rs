@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
 use edgeward_store::limits::{MAX_SMALL_TRADE_BYTES, MAX_TRADE_BYTES, MAX_TRADE_PARTS};
-use edgeward_store::{Body, Level, Party, Rejection, RequestId};
+use edgeward_store::{ActionResult, Body, Level, Party, Rejection, RequestId};
 
 use crate::issued::IssuedName;
 use crate::request::{Trade, TradePart};
@@ -87,6 +87,11 @@ pub fn fingerprint(trade: &Trade) -> u64 {
 /// From level 4 it is the first in rank of the chosen names in whose zones the result may be stored. If
 /// that is not the [`usual_decider`], the usual one must prepare before all others: it may have decided already.
 pub fn decider(trade: &Trade, catalog: &Catalog) -> (usize, Option<Failure>) {
+    if trade.only_reads() { (usual_decider(trade, catalog), None) } else { keeper(trade, catalog) }
+}
+
+/// The same for any trade whose result is kept, even if it only reads.
+pub fn keeper(trade: &Trade, catalog: &Catalog) -> (usize, Option<Failure>) {
     let usual = usual_decider(trade, catalog);
     let Some(confined) = confined_against(usual, trade, catalog) else { return (usual, None) };
     let may_decide = |it: &usize| {
@@ -109,7 +114,20 @@ fn confined_against<'a>(decider: usize, trade: &'a Trade, catalog: &Catalog) -> 
         zones.is_empty() || !own.is_empty() && own.iter().all(|it| zones.contains(it))
     };
     let part = trade.parts.iter().find(|it| !is_within(zones(it)) && it.body.shows_values())?;
-    (catalog.level >= Level::FOURTH && !trade.only_reads()).then(|| &**part.address.keyspace())
+    (catalog.level >= Level::FOURTH).then(|| &**part.address.keyspace())
+}
+
+/// What a result ends with if it tells of other keyspaces than its decider's. `shows` is asked of the parts' numbers.
+pub fn keyspaces_shown(
+    trade: &Trade,
+    decider: usize,
+    shows: impl Fn(usize) -> bool,
+) -> Option<ActionResult> {
+    let keyspace = |number: usize| trade.parts[number].address.keyspace();
+    let shown =
+        (0..trade.parts.len()).filter(|it| keyspace(*it) != keyspace(decider) && shows(*it));
+    let names = BTreeSet::from_iter(shown.map(|it| keyspace(it).to_string()));
+    (!names.is_empty()).then(|| ActionResult::Keyspaces(Vec::from_iter(names)))
 }
 
 /// Every attempt must find the same, so it goes only by what never changes, and not by the order of the parts.

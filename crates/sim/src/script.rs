@@ -195,8 +195,13 @@ impl Cluster {
 
     /// A trade with a new request ID, from a client near `origin`.
     pub fn draw_trade(&mut self, origin: NodeId, parts: &[(&Address, Transaction)]) -> Operation {
-        let mut trade =
-            Trade { id: RequestId::REPEATABLE, sender: None, parts: Vec::new(), decider: None };
+        let mut trade = Trade {
+            id: RequestId::REPEATABLE,
+            sender: None,
+            parts: Vec::new(),
+            decider: None,
+            has_own_id: true,
+        };
         for (address, steps) in parts {
             if let Operation::Write { id, body } = self.identify(&Write::Transaction(steps.clone()))
             {

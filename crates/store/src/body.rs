@@ -310,6 +310,26 @@ impl Body {
         }
     }
 
+    /// Whether it is a step of a trade that only reads, from level 4 on, and so leaves no values among the results.
+    pub fn holds_for_view(&self, id: RequestId) -> bool {
+        match self.trade_step() {
+            Some(TradeStep::Prepare { request: None, .. }) => self.is_look(id),
+            Some(TradeStep::Decide(it)) => it.fingerprint == Decision::OF_VIEW,
+            _ => false,
+        }
+    }
+
+    /// The size of the keys and values that it would keep as the result of such a trade.
+    #[inline]
+    pub fn kept_view_bytes(&self) -> usize {
+        match self.is_trade().then(|| own_part(&self.0).is_empty().then(|| self.trade_step())?) {
+            Some(Some(TradeStep::Decide(Decision { verdict: Verdict::Prepared(it), .. }))) => {
+                it.results_before.iter().map(crate::ActionResult::read_bytes).sum()
+            }
+            _ => 0,
+        }
+    }
+
     /// The keys of its gets, in order.
     pub fn keys_read(&self) -> Vec<&[u8]> {
         let is_plain = self.0.starts_with(&PLAIN_PUT) || self.is_restore();

@@ -2,17 +2,20 @@
 //!
 //! **The room is refused first to whoever could use it up.** Players' large partitions stop growing, then ever smaller ones, then all
 //! that players write, and then all that anybody writes. A write that leaves only a small result is always taken.
-//! So is a repeat, which adds nothing.
+//! So is a repeat, which adds nothing. A trade that only reads does without its result, and so is refused it first.
 
 use edgeward_cluster::RoomFor;
 use edgeward_schema::{Operation, Request, SYSTEM_KEYSPACE};
-use edgeward_store::limits::FREE_READ_BYTES;
-use edgeward_store::{Body, RequestId, Written};
+use edgeward_store::limits::{FREE_READ_BYTES, MAX_REMEMBERED_READ_BYTES};
+use edgeward_store::{Body, Level, RequestId, Written};
 
 use crate::core::Core;
 use crate::effect::RequestKey;
 use crate::env::Env;
 use crate::residency;
+
+/// The rest of the budget for results is left to writes.
+const VIEWS_READ_BYTES: u64 = MAX_REMEMBERED_READ_BYTES / 4;
 
 /// What to do with a write.
 pub(super) enum Verdict {
@@ -33,7 +36,14 @@ pub(super) fn judge(
     core: &mut Core,
     env: &mut Env,
 ) -> Verdict {
-    if surely_fits(request, (id, body), core, env) {
+    if let bytes = body.kept_view_bytes()
+        && bytes > FREE_READ_BYTES
+    {
+        let used = core.content().cached().map_or(0, |it| it.remembered_read_bytes());
+        let fits = used + (pending_bytes + bytes) as u64 <= VIEWS_READ_BYTES
+            && has_room(request, core, env);
+        return if fits { Verdict::Propose } else { Verdict::Refuse };
+    } else if surely_fits(request, (id, body), core, env) {
         return Verdict::Propose;
     } else if !load_pages((id, body), core, env) || !core.is_current() {
         return Verdict::Wait;
@@ -72,11 +82,18 @@ pub(super) fn load(key: RequestKey, core: &mut Core, env: &mut Env) -> bool {
 
 #[inline]
 fn surely_fits(request: &Request, (id, body): (RequestId, &Body), core: &Core, env: &Env) -> bool {
-    let whom = if request.player.is_some() { RoomFor::Players(u64::MAX) } else { RoomFor::Servers };
-    env.view().has_room_to_grow(core.leader().configuration(), whom)
+    has_room(request, core, env)
         || core.descriptor().keyspace == SYSTEM_KEYSPACE
         || !body.may_add_data()
-            && (body.keys_read().is_empty() || id == RequestId::REPEATABLE && body.only_reads())
+            && (body.keys_read().is_empty()
+                || id == RequestId::REPEATABLE && body.only_reads()
+                || env.view().catalog().level >= Level::FOURTH && body.holds_for_view(id))
+}
+
+#[inline]
+fn has_room(request: &Request, core: &Core, env: &Env) -> bool {
+    let whom = if request.player.is_some() { RoomFor::Players(u64::MAX) } else { RoomFor::Servers };
+    env.view().has_room_to_grow(core.leader().configuration(), whom)
 }
 
 fn load_pages((id, body): (RequestId, &Body), core: &mut Core, env: &mut Env) -> bool {

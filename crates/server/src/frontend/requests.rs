@@ -119,6 +119,7 @@ pub(super) fn operation(
                 sender: None,
                 parts: Vec::new(),
                 decider: it.decider,
+                has_own_id: !it.request_id.is_empty(),
             })));
         }
     };

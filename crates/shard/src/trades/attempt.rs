@@ -298,8 +298,10 @@ impl Attempt {
             let too_large = Rejection::TransactionTooLarge { size, limit };
             return drop(self.on_rejected(self.results.len() - 1, too_large, errand));
         }
-        let keyspaces =
-            self.keyspaces_shown().filter(|_| errand.view().catalog().level >= Level::THIRD);
+        let shows =
+            |it: usize| self.results[it].iter().flatten().any(|it| *it != ActionResult::Put);
+        let keyspaces = trade::keyspaces_shown(&self.trade, self.decider, shows)
+            .filter(|_| errand.view().catalog().level >= Level::THIRD);
         let mut results = std::mem::take(&mut self.results).into_iter().flatten();
         let prepared = Prepared {
             results_before: results.by_ref().take(self.decider).flatten().collect(),
@@ -307,18 +309,6 @@ impl Attempt {
             ..bare
         };
         self.ask_decider(Verdict::Prepared(prepared), errand);
-    }
-
-    fn keyspaces_shown(&self) -> Option<ActionResult> {
-        let deciders = self.trade.parts[self.decider].address.keyspace();
-        let parts = self.trade.parts.iter().zip(&self.results).filter(|(part, results)| {
-            part.address.keyspace() != deciders
-                && results.iter().flatten().any(|it| *it != ActionResult::Put)
-        });
-        let mut names = Vec::from_iter(parts.map(|(part, _)| part.address.keyspace().to_string()));
-        names.sort_unstable();
-        names.dedup();
-        (!names.is_empty()).then_some(ActionResult::Keyspaces(names))
     }
 
     fn ask_decider(&mut self, verdict: Verdict, errand: &mut Errand) {

@@ -11,6 +11,9 @@ use super::settlements::{Settlements, WaitingCall, release};
 use crate::requests::TradeAsker;
 use crate::traffic::Traffic;
 
+/// The label of a question about the whole trade, whose answer is then told from the parts' late ones.
+pub(super) const NO_PART: usize = u8::MAX as usize;
+
 /// How far a call has come.
 pub(super) enum Progress {
     /// It has asked something that is yet to be answered.

@@ -12,10 +12,8 @@ use edgeward_schema::{Answer, Failure, Fate, Operation, Trade};
 use edgeward_store::{Body, Finding, Found, Read, Rejection, TradeStep};
 use edgeward_topology::NodeId;
 
-use super::errand::Errand;
+use super::errand::{Errand, NO_PART};
 
-/// The label of the lookup, which no part has.
-const LOOKUP: usize = u8::MAX as usize;
 /// An ID whose time is this far from the cluster's may have been sent before.
 const FRESH_FOR_MS: u64 = 250;
 
@@ -47,7 +45,7 @@ impl Locating {
         let asked = (0..count).filter(|it| *it == decider || writes && count > 2);
         let mut asked = Vec::from_iter(asked.map(|it| (it, it, Operation::Locate)));
         if writes && (count > 2 || count == 2 && is_old) {
-            asked.push((LOOKUP, decider, lookup(trade)));
+            asked.push((NO_PART, decider, lookup(trade)));
         }
         let unanswered = asked.len();
         for (label, number, operation) in asked {
@@ -68,12 +66,12 @@ impl Locating {
                 return Located::Before;
             }
             Err(Failure::Unavailable(_) | Failure::Contended | Failure::TimedOut)
-                if label == LOOKUP && self.has_found_decider =>
+                if label == NO_PART && self.has_found_decider =>
             {
                 return Located::InDoubt;
             }
             Ok(_) => {}
-            Err(_) if label == LOOKUP => {}
+            Err(_) if label == NO_PART => {}
             // Its preparation will create it, or meet the same refusal.
             Err(failure) if label != self.decider && failure.fate() == Fate::Refused => {}
             Err(failure) if label != self.decider => self.unreached = Some((label, failure)),

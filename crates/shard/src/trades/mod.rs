@@ -6,6 +6,7 @@
 mod attempt;
 mod backoff;
 mod errand;
+mod keeping;
 mod locating;
 mod mistakes;
 mod reading;

@@ -8,7 +8,8 @@ use edgeward_schema::{Answer, Failure, Operation, Trade};
 use edgeward_store::{ActionResult, RequestId, Version, Written};
 
 use super::attempt::Attempt;
-use super::errand::{Errand, Progress};
+use super::errand::{Errand, NO_PART, Progress};
+use super::keeping::Keeping;
 use super::room::read_bytes;
 
 pub(super) struct Reading {
@@ -19,6 +20,8 @@ pub(super) struct Reading {
     attempt: Option<Attempt>,
     /// What it gave, unless more parts have been found busy since.
     held_results: Option<Vec<ActionResult>>,
+    /// The last step, once all is read.
+    keeping: Option<Keeping>,
 }
 
 #[derive(Clone, PartialEq)]
@@ -32,8 +35,8 @@ enum Seen {
 impl Reading {
     pub(super) fn begin(trade: Trade, errand: &mut Errand) -> Self {
         let parts = vec![Seen::Nothing; trade.parts.len()];
-        let mut this =
-            Self { trade, parts, unanswered: 0, attempt: None, held_results: Some(Vec::new()) };
+        let (held_results, (unanswered, attempt, keeping)) = (Some(Vec::new()), Default::default());
+        let mut this = Self { trade, parts, unanswered, attempt, held_results, keeping };
         this.read_quiet_parts(errand);
         this
     }
@@ -51,6 +54,29 @@ impl Reading {
     }
 
     pub(super) fn on_answer(
+        &mut self,
+        part: Option<u8>,
+        result: Result<Answer, Failure>,
+        errand: &mut Errand,
+    ) -> Progress {
+        match &self.keeping {
+            Some(it) if part == Some(NO_PART as u8) => it.on_answer(&self.trade, result, errand),
+            Some(_) => Progress::Waiting,
+            None => match self.on_read(part, result, errand) {
+                Progress::Done(Ok(read)) if errand.is_awaited() => {
+                    (self.attempt, self.held_results, self.parts) = Default::default();
+                    match Keeping::begin(&self.trade, read, errand) {
+                        Ok(keeping) => self.keeping = Some(keeping),
+                        Err(read) => return Progress::Done(Ok(read)),
+                    }
+                    Progress::Waiting
+                }
+                progress => progress,
+            },
+        }
+    }
+
+    fn on_read(
         &mut self,
         part: Option<u8>,
         result: Result<Answer, Failure>,
@@ -110,6 +136,7 @@ impl Reading {
                 sender: None,
                 parts,
                 decider: None,
+                has_own_id: false,
             };
             self.attempt = Some(Attempt::begin(trade, errand));
             return Progress::Waiting;

@@ -345,9 +345,9 @@ impl Trades {
     ) -> Result<(), Violation> {
         let key = key_of(trade);
         let (asked_at, deal) = (self.asked_at.remove(&ticket), &self.deals[&key]);
-        // A view leaves no result, so each attempt reads anew.
+        // A view with no ID leaves no result, so each attempt reads anew.
         let is_view = trade.only_reads();
-        let since = asked_at.filter(|_| is_view).unwrap_or(deal.first_asked.0);
+        let since = asked_at.filter(|_| is_view && !trade.has_own_id).unwrap_or(deal.first_asked.0);
         let was_ever = |test: &dyn Fn(Verdict) -> bool| self.verdicts(deal, since).any(test);
         let (is_right, is_denial) = match result {
             Ok(Answer::Written(it)) if let Some(failed) = it.failed_condition => {

@@ -5,7 +5,6 @@ mod confinement;
 mod deciders;
 mod endings;
 mod expiry;
-mod known_issues;
 mod lines;
 mod neighbours;
 mod order;

@@ -87,6 +87,33 @@ fn a_view_is_served_by_nodes_that_are_low_on_room() -> Result<(), Violation> {
 }
 
 #[test]
+fn a_view_of_busy_partitions_is_served_by_nodes_that_are_low_on_room() {
+    let mut market = Market::open().unwrap();
+    let both = [(0, market.ada.clone()), (3, market.bob.clone())];
+    let key = |number: usize| format!("item{number}").into();
+    let puts = (0..50).map(|it| Action::Put { key: key(it), value: "1".into(), ttl_ms: None });
+    let fill = Write::Transaction(steps(Vec::from_iter(puts)));
+    for (node, at) in &both {
+        market.write(*node, at, &fill).unwrap().unwrap();
+    }
+    market.cluster.inflict(Harm::InReserve.on(market.cluster.all()));
+    market.cluster.wait(5000).unwrap();
+    let gets = steps(Vec::from_iter((0..50).map(|it| Action::Get { key: key(it) })));
+    let view =
+        market.cluster.draw_trade(COORDINATOR, &both.each_ref().map(|it| (&it.1, gets.clone())));
+    let call = market.cluster.begin_asking(None, COORDINATOR, &market.ada, view);
+    for number in 0..50 {
+        let delete = Write::Transaction(steps([Action::Delete { key: key(number) }]));
+        for (node, at) in &both {
+            market.write(*node, at, &delete).unwrap().unwrap();
+        }
+        market.cluster.wait(15).unwrap();
+    }
+    let answer = market.cluster.answer_to(call).expect("the deletes outlast it");
+    assert!(answer.is_ok(), "the view gave {answer:?}");
+}
+
+#[test]
 fn nodes_that_are_low_on_room_give_a_trades_retry_its_first_answer() -> Result<(), Violation> {
     let mut market = Market::open()?;
     let payment = market.payment(1);
@@ -193,8 +220,10 @@ fn views_of_busy_partitions_leave_no_values_among_the_results() -> Result<(), Vi
     for (node, at) in &both {
         market.write(*node, at, &draw_map(500_000))?.expect("it is calm");
     }
-    let view =
+    let mut view =
         market.cluster.draw_trade(COORDINATOR, &both.each_ref().map(|(_, at)| (at, look("map"))));
+    let Operation::Trade(trade) = &mut view else { unreachable!() };
+    trade.has_own_id = false;
     let call = market.cluster.begin_asking(None, COORDINATOR, &market.ada, view);
     while market.cluster.answer_to(call).is_none() {
         for (node, at) in &both {

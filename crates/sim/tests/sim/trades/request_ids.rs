@@ -58,11 +58,54 @@ fn read_by(outcome: Outcome) -> Vec<String> {
 }
 
 #[test]
-fn a_trade_that_only_reads_ignores_its_request_id() {
+fn the_retry_of_a_trade_that_only_reads_gets_the_first_result() -> Result<(), Violation> {
+    let mut market = Market::open()?;
+    let is_poor = Condition { key: "gold".into(), test: Test::Integer(Compare::Equal, 0) };
+    let is_rich = Condition { test: Test::Integer(Compare::Equal, 1), ..is_poor.clone() };
+    let views = [vec![], vec![is_poor], vec![is_rich]].map(|conditions| {
+        let parts =
+            [(&market.ada, get_gold()), (&market.bob, Transaction { conditions, ..get_gold() })];
+        market.cluster.draw_trade(COORDINATOR, &parts)
+    });
+    let firsts = views.clone().map(|view| market.ask(view));
+    let payment = market.payment(1);
+    market.ask(payment)?.expect("it is calm");
+    assert_eq!(read_by(firsts[0].clone()), ["100", "0"]);
+    assert_eq!(views.map(|view| market.cluster.ask_as(None, NodeId(3), &market.ada, view)), firsts);
+    Ok(())
+}
+
+#[test]
+fn such_results_leave_most_of_the_budget_to_writes_and_no_view_is_refused() -> Result<(), Violation>
+{
+    let mut market = Market::open()?;
+    let (ada, bob) = (market.ada.clone(), market.bob.clone());
+    let hoard = |byte| {
+        Write::Transaction(steps([Action::Put {
+            key: "gold".into(),
+            value: vec![byte; 1_000_000].into(),
+            ttl_ms: None,
+        }]))
+    };
+    market.write(3, &bob, &hoard(b'1'))?.expect("it is calm");
+    let views = [(); 20]
+        .map(|()| market.cluster.draw_trade(COORDINATOR, &[&ada, &bob].map(|it| (it, get_gold()))));
+    let firsts = views.clone().map(|view| read_by(market.ask(view)));
+    market.write(3, &bob, &hoard(b'2'))?.expect("it is calm");
+    assert!(read_by(market.ask(views[0].clone())) == firsts[0]);
+    let place = market.cluster.ask_as(None, NodeId(0), &ada, Operation::Locate)?;
+    assert!(matches!(place, Ok(Answer::Located(it)) if it.result_bytes < 17 << 20));
+    Ok(())
+}
+
+#[test]
+#[should_panic(expected = "the retry has read afresh")]
+fn open_bug_the_retry_of_a_view_whose_decider_has_no_partition_reads_afresh() {
     let mut market = Market::open().unwrap();
-    let parts = [(&market.ada, get_gold()), (&market.bob, get_gold())];
+    let abel = Address::new(market.ada.keyspace().clone(), "abel".into());
+    let parts = [(&abel, get_gold()), (&market.bob, get_gold())];
     let (view, payment) = (market.cluster.draw_trade(COORDINATOR, &parts), market.payment(1));
-    assert_eq!(read_by(market.ask(view.clone())), ["100", "0"]);
+    let first = read_by(market.ask(view.clone()));
     market.ask(payment).unwrap().unwrap();
-    assert_eq!(read_by(market.ask(view)), ["99", "1"]);
+    assert_eq!(read_by(market.ask(view)), first, "the retry has read afresh");
 }

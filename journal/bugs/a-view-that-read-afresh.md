@@ -1,0 +1,29 @@
+# The retry of a trade that only read got other values
+
+**Who found it.** A tester. The fault model had called it a limit.
+
+**How it showed.** With no fault, two calls under one request ID gave Bob 1 gold and then 2.
+
+**Cause.** Such a trade, a *view*, ignored its ID.
+
+**Fix.** [`trades/keeping`](../../crates/shard/src/trades/keeping.rs): a view that came with an ID is read as before, and then sends its result to its decider, as a decision with no part and no holders.
+It answers with what the decider returns, which is the first result. `bf22d2d2` applies that entry alike, so it needs no new level.
+
+| option | verdict |
+|---|---|
+| Decide it like a trade that writes | It would hold quiet partitions, create absent ones, and be refused above 3.25 MiB |
+| Keep only a hash, and refuse a retry that reads otherwise | An SDK's retry of a lost answer would then fail |
+| Let views use the whole budget for results | A dashboard would make writers fail as `results_full`, as [views once did](trades-and-their-neighbours.md). They may fill a quarter |
+| Have the SDKs send no ID with a view unless the caller gives one | It would spare most views the commit. But each SDK names the ID in its errors, for a repeat, and old ones would still send it. Not built |
+
+**What is left.** A view is never refused for its result's sake, since programs rely on that. So its retry reads afresh if the result was not kept:
+its decider has no partition, and may be given none (P161); it read over 3.25 MiB, which no log entry holds; its values may not be stored in the decider's zones; or the decider had no room.
+
+**Tests.** `trades::request_ids`. The story `views_of_busy_partitions_leave_no_values_among_the_results` now sends no ID.
+
+**Cost.** A view with an ID, as from any SDK, takes a third commit, and its values stay in its decider for the result time. It uses its ID up there.
+
+## A view of busy partitions was refused for want of room
+
+Below `--min-free-mb`, a view that had to hold its partitions failed. A leader took its preparations for transactions whose reads are kept, which they have not been since level 3.
+It now lets them by, from level 4, where they can be told from those of other trades. The test is `a_view_of_busy_partitions_is_served_by_nodes_that_are_low_on_room`, and it costs nothing.
