@@ -490,7 +490,7 @@ Checks that were wrong, too kind, or dependent on timing.
 - [Two ways in which a given-up zone still drops its copies](copies-that-a-given-up-zone-still-drops.md). Open.
 - [Dead keepers hold up a move between live zones](a-move-that-keepers-hold-up.md). Open.
 - [One request ID paid twice](one-id-paid-twice.md).
-- [A player's `issue` and a server's repeat of it get a match each](an-issue-that-two-subjects-send.md). Open.
+- [A player's `issue` and another subject's repeat of it got a match each](an-issue-that-two-subjects-send.md).
 - [A write got an earlier version than a trade that its writer had seen](a-write-before-a-trade-that-it-had-seen.md). Open during a cut.
 - [The retry of a trade that only read got other values](a-view-that-read-afresh.md). Open where its result has no place.
 - [A timely trade was called expired](a-timely-trade-that-had-expired.md). Open beyond 64 MiB of results, and for a retired partition.

@@ -16,7 +16,7 @@ That write is then refused from everybody else, with the fate `unknown`.
 | Hash every server's write to look for a receipt. | Receipts lie at the end of their millisecond's IDs instead, so one look shows that there is none. |
 | Leave a receipt for any outcome. | A player could send a server's write while its condition fails, and so use the ID up. |
 | Give a server the player's result. | If the player was a stranger, the server would get an answer from before its call. |
-| Do the same for `issue`. | The name is the player's alone, so the server would be left with no match. Each still gets its own. |
+| Do the same for `issue`. | The name is the player's alone, so the server would be left with no match. It is [sent on to that match](an-issue-that-two-subjects-send.md) instead. |
 
 **Test.** `senders::one_write_under_one_id_applies_once_whoever_sends_it` and the four before it, and `answers::a_write_or_a_trade_that_a_narrow_token_has_made_is_not_paid_again_under_its_id`.
 

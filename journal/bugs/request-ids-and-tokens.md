@@ -53,7 +53,7 @@ That costs up to two more lookups when an issue is refused. The tests in `issuin
 
 ## Why a player that comes first cannot count
 
-This argument [was wrong for writes](one-id-paid-twice.md), and stands only for issued names.
+This argument [was wrong for writes](one-id-paid-twice.md), and [for issued names](an-issue-that-two-subjects-send.md).
 
 Take two histories. In one, server A sends a write, which is slow. B repeats it, has a player's token by the time that any of its attempts arrives, and is first. In the other, B is a hostile player
 who has guessed A's ID and write. The cluster receives the same messages, with the same tokens, in the same order. When A's write arrives, the first history asks that it is not applied.

@@ -28,8 +28,8 @@ use bytes::Bytes;
 use edgeward_paxos::{Ballot, Configuration, Floor, Member, PartitionId, Slot};
 use edgeward_store::limits::MAX_ID_LEAD_MS;
 use edgeward_store::{
-    Action, Body, Compare, Condition, Finding, Found, Level, Rejection, RequestId, Sender, Stage,
-    State, Test, Transaction, Version, Write, Written,
+    Action, Body, Compare, Condition, Finding, Found, Level, Rejection, RequestId, Stage, State,
+    Test, Transaction, Version, Write, Written,
 };
 use edgeward_topology::NodeId;
 use serde::{Deserialize, Serialize};
@@ -389,20 +389,20 @@ impl Update {
 
     /// The write for the directory partition of `id`. A `further` condition comes after its own.
     pub fn body(&self, id: PartitionId, further: Option<Condition>) -> Body {
-        self.body_with(id, further, None)
+        self.body_with(id, (further, None), None)
     }
 
     /// The write of a creation, with its tests of the name's two watch markers.
     pub fn body_unless_watched(&self, id: PartitionId, tests: Option<[Condition; 2]>) -> Body {
         let (further, last) = tests.map(Into::into).unzip();
-        self.body_with(id, further, last)
+        self.body_with(id, (further, last), None)
     }
 
     fn body_with(
         &self,
         id: PartitionId,
-        further: Option<Condition>,
-        last: Option<Condition>,
+        (further, last): (Option<Condition>, Option<Condition>),
+        first_write: Option<&Body>,
     ) -> Body {
         let own = self.test.clone().map(|test| Condition { key: Entry::key(id), test });
         // A claim's conditions keep their places, whether or not there is a further one.
@@ -422,7 +422,9 @@ impl Update {
         let conditions = own.into_iter().chain(further).chain(claimed).chain(last).chain(open);
         let conditions = conditions.collect();
         let born = created.as_ref().filter(|_| is_birth(&self.entry.floor));
-        let record = born.and_then(Descriptor::issued_name).map(|it| birth_record::of_birth(&it));
+        let record = born
+            .and_then(Descriptor::issued_name)
+            .map(|it| birth_record::of_birth(&it, first_write));
         let chosen = created.filter(|it| it.issued_name().is_none());
         let actions = [action].into_iter().chain(self.claim.as_ref().map(Claim::receipt));
         let actions = actions.chain(chosen.map(|it| name_index::put(&it.address())));
@@ -433,13 +435,14 @@ impl Update {
 
     /// The write for the registry, which must know a retry for one whatever token it comes with. It
     /// fails if the call has been given the name that it would have had with the other kind of token.
-    pub fn birth_body(&self, address: &Address, sender: Option<Sender>) -> Body {
+    pub fn birth_body(&self, address: &Address, first_write: &Body) -> Body {
+        let sender = first_write.sender();
         let other = IssuedName::parse(address.name()).zip(sender).map(|(name, sender)| {
             let name = IssuedName { id: sender.other_id, ..name }.encode();
             let key = Entry::key(Address::new(address.keyspace().clone(), name).id());
             Condition { key, test: Test::Absent }
         });
-        let mut body = self.body(address.id(), other);
+        let mut body = self.body_with(address.id(), (other, None), Some(first_write));
         body.set_sender(sender);
         body
     }

@@ -88,7 +88,8 @@ async fn a_retry_gets_the_first_result_whatever_token_its_subject_holds_by_then(
     for first in &clients[1..] {
         let id = RequestId::generate();
         // Another player is first with the ID, in the same registry and with the same terms.
-        let squatter = issue(&bob, id).await;
+        let squatter = bob.issue("local", Duration::from_secs(3600), prize().add("fee", 1));
+        let squatter = squatter.prefix("p/").request_id(id).birth_zone("z0").await.unwrap();
         let issued = issue(first, id).await;
         assert_ne!(issued.partition.name(), squatter.partition.name());
         for later in &clients[1..] {
@@ -164,13 +165,11 @@ async fn a_server_that_repeats_anothers_request_and_becomes_a_player_makes_nothi
         assert_eq!((again.partition.name(), again.written.version), (first.partition.name(), 1));
     }
 
-    // No other server can work out the name that one got as a player, but none makes a second match.
     let id = RequestId::generate();
     let first = issue(&player, id).await;
-    assert_eq!(issue(&server, id).await.partition.name(), first.partition.name());
-    let terms = format!(r#""prefix":"p/","zone":"z0","lifetime_ms":3600000,"request_id":"{id}""#);
-    let said = insist(&cluster, "$EDGEWARD_TOKEN", "issue-partition", &format!("{terms},{PRIZE}"));
-    assert_eq!(format!("{} {}", said["error"]["reason"], said["error"]["fate"]), UNKNOWN);
+    for client in [&server, &lobby] {
+        assert_eq!(issue(client, id).await.partition.name(), first.partition.name());
+    }
 
     // None of its attempts as a server has arrived, so it could be any player.
     let id = RequestId::generate();
@@ -198,8 +197,10 @@ async fn a_player_that_was_first_holds_no_server_back_and_keeps_its_own_result_a
     let mut answers = Vec::new();
     for client in [&player, &lobby, &server, &player, &lobby] {
         let write = if std::ptr::eq(client, &lobby) { prize().add("fee", 1) } else { prize() };
-        let paid = client.partition("local", "p/bank").transact(write).request_id(id).await;
-        answers.push((paid.unwrap().version, issue(client, id).await.partition.name().clone()));
+        let paid = client.partition("local", "p/bank").transact(write.clone()).request_id(id).await;
+        let game = client.issue("local", Duration::from_secs(3600), write).prefix("p/");
+        let game = game.request_id(id).birth_zone("z0").await.unwrap();
+        answers.push((paid.unwrap().version, game.partition.name().clone()));
     }
     let (adas, lobbys) = (answers[0].clone(), answers[1].clone());
     assert!((adas.0, lobbys.0) == (1, 2) && adas.1 != lobbys.1);
@@ -207,12 +208,24 @@ async fn a_player_that_was_first_holds_no_server_back_and_keeps_its_own_result_a
 }
 
 #[tokio::test]
-#[should_panic(expected = "each has a match")]
-async fn open_bug_a_server_that_repeats_a_players_issue_makes_no_second_match() {
-    let (cluster, id) = (TestCluster::running(1, &[]), RequestId::generate());
-    let first = issue(&holder(&cluster, "ada", GRANTS[1]).await, id).await;
-    let second = issue(&holder(&cluster, "lobby", GRANTS[3]).await, id).await;
-    assert_eq!(first.partition.name(), second.partition.name(), "each has a match");
+async fn whoever_repeats_a_players_issue_is_given_its_match_and_makes_no_second() {
+    let cluster = TestCluster::running(1, &[]);
+    let mut others = Vec::new();
+    for (subject, grant) in [("bob", 1), ("lobby", 3), ("eve", 2), ("bob", 3), ("ada", 3)] {
+        others.push(holder(&cluster, subject, GRANTS[grant]).await);
+    }
+    for grant in &GRANTS[1..3] {
+        let (ada, id) = (holder(&cluster, "ada", grant).await, RequestId::generate());
+        let first = issue(&ada, id).await;
+        for client in others.iter().chain([&ada]).chain(&others) {
+            let again = issue(client, id).await;
+            assert_eq!(
+                (again.partition.name(), &again.written),
+                (first.partition.name(), &first.written)
+            );
+        }
+        assert_eq!(first.partition.get("gold").await.unwrap().version, 1);
+    }
 }
 
 #[test]
@@ -282,9 +295,17 @@ async fn in_game(cluster: &TestCluster, result_ttl: &str) -> [Client; 3] {
 
 /// The name, or the first error that a busy machine could not cause.
 async fn name_for(client: &Client, id: RequestId) -> Result<Bytes, Reason> {
+    name_for_write(client, id, prize()).await
+}
+
+async fn name_for_write(
+    client: &Client,
+    id: RequestId,
+    first: Transaction,
+) -> Result<Bytes, Reason> {
     let deadline = Instant::now() + PATIENCE;
     loop {
-        let issue = client.issue("game", Duration::from_secs(3600), prize()).prefix("p/");
+        let issue = client.issue("game", Duration::from_secs(3600), first.clone()).prefix("p/");
         let issue = issue.request_id(id).birth_zone("z0").timeout(Duration::from_secs(2));
         match issue.await.map_err(|error| error.reason()) {
             Err(Reason::TimedOut | Reason::Unavailable | Reason::Overloaded)
@@ -353,7 +374,8 @@ async fn a_server_that_becomes_a_player_makes_no_second_match_after_the_first_ha
 async fn a_late_retry_is_not_given_a_servers_match_once_its_own_has_retired() {
     let cluster = TestCluster::running(1, &[]);
     let ([lobby, server, player], id) = (in_game(&cluster, "5s").await, RequestId::generate());
-    let (own, lobbys) = (name_for(&player, id).await.unwrap(), name_for(&lobby, id).await.unwrap());
+    let own = name_for(&player, id).await.unwrap();
+    let lobbys = name_for_write(&lobby, id, prize().add("fee", 1)).await.unwrap();
     assert_ne!(own, lobbys);
     assert_eq!(name_for(&server, id).await.unwrap(), own);
     lobby.partition("game", own.clone()).delete_partition().await.unwrap();

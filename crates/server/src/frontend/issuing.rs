@@ -7,7 +7,7 @@ use edgeward_node::{
     Address, Answer, Failure, Fate, IssuedName, Operation, Request, Response, birth_record,
     birth_refusal, is_registry,
 };
-use edgeward_store::{Finding, Found, Read, Rejection, RequestId, Sender, Written};
+use edgeward_store::{Finding, Found, Read, Rejection, RequestId, Sender, Written, deeds};
 use edgeward_topology::{NodeId, Topology};
 use tokio::time::Instant;
 
@@ -76,6 +76,8 @@ enum Elsewhere {
 /// belongs there. The registry then refuses this one's, as a name that has finished. But it does not
 /// refuse another server, so a server that finds its name in use must look for that other one too.
 ///
+/// Another subject that repeats a player's very call is refused too, and is then sent on to that player's match.
+///
 /// The call is late if its ID is from before `timely_from_ms`, when the keyspace's result time began.
 pub(super) async fn send<F: Future<Output = (Response, Trace)>>(
     write: &mut Request,
@@ -91,6 +93,24 @@ pub(super) async fn send<F: Future<Output = (Response, Trace)>>(
     let Some(search) = Search::new(&first, timely_from_ms, &call) else {
         return call(first.clone()).await;
     };
+    let answer = send_as_own(write, &search).await;
+    if answer.0.result != Err(MADE_BY_ANOTHER) {
+        return answer;
+    }
+    match search.to_players_match().await {
+        Ok(Some(theirs)) => {
+            *write = theirs;
+            call(write.clone()).await
+        }
+        Ok(None) => answer,
+        Err(_) => (Response::of(Err(Failure::TimedOut)), answer.1),
+    }
+}
+
+async fn send_as_own<F: Future<Output = (Response, Trace)>>(
+    write: &mut Request,
+    search @ &Search { write: first, call, .. }: &Search<'_, impl Fn(Request) -> F>,
+) -> (Response, Trace) {
     let unsent = |failure| (Response::of(Err(failure)), Trace::default());
     let (is_taken, (mut response, mut trace)) = match search.is_taken_by_a_server().await {
         Ok(false) => (false, call(first.clone()).await),
@@ -171,7 +191,12 @@ impl<'a, F: Future<Output = (Response, Trace)>, C: Fn(Request) -> F> Search<'a, 
             Err(failure) => return Err(failure),
         }
         let is_taken = async {
-            let shared = self.look_up(&self.registry, Read::Outcome(self.ids().shared)).await?;
+            let shared = match self.look_up(&self.registry, Read::Outcome(self.ids().shared)).await
+            {
+                // That server was not first.
+                Err(failure) if failure == MADE_BY_ANOTHER => None,
+                shared => shared?,
+            };
             Ok(shared.as_ref().is_some_and(is_birth) && self.first(&self.registry).await?.is_none())
         };
         // No birth can follow under a forgotten ID.
@@ -221,6 +246,28 @@ impl<'a, F: Future<Output = (Response, Trace)>, C: Fn(Request) -> F> Search<'a, 
             }
             Err(failure) => Err(failure),
         }
+    }
+
+    /// The first write, for the match that a player has been issued by the very same call. It goes under the ID in
+    /// that name, as the player's did.
+    async fn to_players_match(&self) -> Result<Option<Request>, Failure> {
+        let (address, mut write) = (&self.write.address, self.write.clone());
+        let (Some(name), Operation::Write { id, body }) =
+            (IssuedName::parse(address.name()), &mut write.operation)
+        else {
+            unreachable!("it is a write that asks for a name")
+        };
+        let receipt = Read::Outcome(birth_record::receipt_id(
+            &IssuedName { id: self.ids().shared, ..name },
+            body,
+        ));
+        let receipt = self.look_up(&self.registry, receipt).await?.and_then(Result::ok);
+        let Some(private) = receipt.as_ref().and_then(deeds::done_under) else { return Ok(None) };
+        body.set_sender(Some(Sender { other_id: self.id, ..self.sender }));
+        *id = private;
+        write.address =
+            Address::new(address.keyspace().clone(), IssuedName { id: private, ..name }.encode());
+        Ok(Some(write))
     }
 
     /// The call's error, if this result in the registry shows that it was rejected, or is another call's.

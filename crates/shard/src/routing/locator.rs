@@ -608,7 +608,7 @@ impl Locator {
             Ok(Creation::Here(update)) => {
                 let body = match traffic.requests()[key].operation() {
                     Operation::Write { id, body } if *id == update.request_id() => {
-                        update.birth_body(&search.address, body.sender())
+                        update.birth_body(&search.address, body)
                     }
                     _ => update.body_unless_watched(id, search.watched.conditions(id)),
                 };

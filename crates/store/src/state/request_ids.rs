@@ -51,7 +51,7 @@ impl Contents {
         if !has_changed {
             return Ok(());
         }
-        self.results.insert(deed.receipt_id(), marks, &Err(Rejection::MadeByAnother), pager)
+        self.results.insert(deed.receipt_id(), marks, &deed.receipt(), pager)
     }
 
     /// For a request whose receipt was found. A server that then asked for the outcome must not hear that nothing has applied.
