@@ -18,4 +18,10 @@ What found it was a log of each request over 2 s old, and where it waited: alway
 
 **Test.** `trades::endings::a_dead_coordinators_trade_ends_although_its_partitions_never_stop_moving`.
 
-**Cost.** A live attempt is abandoned, and made again, if a partition that it holds changes its leader twice meanwhile. After a failover, holds are settled in one second and not two.
+**Cost.** After a failover, holds are settled in one second and not two.
+
+## A live trade that never ended
+
+That review abandoned a live attempt whenever a partition that it held changed its leader twice. A reviewer saw that nothing then ends the trade, and a story showed it: `contended` after 249 moves.
+A leader that ends now leaves what it would have settled to its shard, which takes it on a second later. So a coordinator has as long as under a leader that stays, and still nothing new is sent.
+The test is `a_live_trade_ends_although_its_holder_never_stops_moving`. It costs a needless inquiry for each trade that outlasts a whole term.

@@ -60,6 +60,8 @@ pub enum Effect {
     Directory(DirectoryTask),
     /// End what an attempt at a trade has left.
     Settle(Box<Leftover>),
+    /// The same in a second, since the attempt may be young and this leader will not see it again.
+    SettleLater(Box<Leftover>),
     /// What it keeps for its keyspace's feed, if it leads and any group has yet to acknowledge something.
     Backlog(Option<Backlog>),
     /// Whether it leads and has timers, of which some may be new. `None` if only a page can tell.

@@ -3,7 +3,7 @@
 //! None of this must last, and its times decide only when to act: another leader starts afresh from the state.
 //!
 //! **What is unsettled at two reviews in a row is taken out of its coordinator's hands.** A leader also reviews as it
-//! begins and as it ends, or a partition that kept moving would keep its holds for ever.
+//! begins. As it ends it leaves the next review to its shard, or a partition that kept moving would keep its holds for ever.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -221,8 +221,12 @@ impl Trades {
     }
 
     pub(super) fn end(self, core: &Core, env: &mut Env) {
-        let Some(mut open) = self.0 else { return };
-        core.content().cached().inspect(|state| open.review(state, core, env));
+        let Some(open) = self.0 else { return };
+        let unsettled = core.content().cached().into_iter().flat_map(State::unsettled);
+        for (attempt, it) in unsettled.filter(|(it, _)| open.suspects.contains(it)) {
+            let leftover = leftover(attempt, &it, core.descriptor().address());
+            env.push(Effect::SettleLater(Box::new(leftover)));
+        }
         env.reroute(open.waiting.into_iter().map(|(key, _)| key));
         open.lines.end(env);
         open.order.end(env);

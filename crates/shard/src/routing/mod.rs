@@ -277,6 +277,7 @@ impl Router {
         self.locator.on_tick(traffic, view);
         self.births.on_tick(traffic, view);
         self.sweeps.on_tick(traffic, view);
+        self.trades.on_tick(traffic, view);
     }
 
     /// Routes the unrouted requests, takes the directory's answers and starts the tasks that ask it.

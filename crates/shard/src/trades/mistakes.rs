@@ -24,7 +24,10 @@ pub(crate) fn distort(mut event: TradeEvent, outbox: &Outbox) -> TradeEvent {
         TradeEvent::Leftover(it) if outbox.makes(Mistake::CommittingUnasked) => {
             it.standing = Standing::Committed;
         }
-        TradeEvent::Answer(..) | TradeEvent::Leftover(_) | TradeEvent::Refused(..) => {}
+        TradeEvent::Answer(..)
+        | TradeEvent::Leftover(_)
+        | TradeEvent::Suspect(_)
+        | TradeEvent::Refused(..) => {}
     }
     event
 }

@@ -141,9 +141,14 @@ impl Trades {
         self.calls.insert(self.last_number, (key, call));
     }
 
+    pub(crate) fn on_tick(&mut self, traffic: &mut Traffic, view: View) {
+        self.settlements.on_tick(traffic, view);
+    }
+
     pub(crate) fn on_event(&mut self, event: TradeEvent, traffic: &mut Traffic, view: View) {
         let (number, part, result) = match event {
             TradeEvent::Leftover(it) => return self.settlements.adopt(*it, traffic, view),
+            TradeEvent::Suspect(it) => return self.settlements.adopt_later(*it, view),
             TradeEvent::Refused(key, it) => return self.begin_unless(Some(it), key, traffic, view),
             TradeEvent::Answer(TradeAsker::Nobody, _) => return,
             TradeEvent::Answer(TradeAsker::Settlement { number, place }, result) => {

@@ -3,9 +3,10 @@
 //!
 //! A settlement that meets any failure just stops. The leaders that still have something begin another.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
 
-use edgeward_cluster::{View, timeouts, zone_disks};
+use edgeward_cluster::{Instant, View, ms, timeouts, zone_disks};
 use edgeward_partition::RequestKey;
 use edgeward_schema::trade::{Leftover, Standing};
 use edgeward_schema::{Address, Answer, Failure, Level, Operation, Request, Response};
@@ -18,8 +19,15 @@ use super::backoff;
 use crate::requests::TradeAsker;
 use crate::traffic::Traffic;
 
+/// What a leader that stays would give a coordinator.
+const SUSPECTED_FOR: Duration = ms(1000);
+/// Any more are left to the next leader.
+const MOST_SUSPECTS: usize = 4096;
+
 #[derive(Default)]
 pub(super) struct Settlements {
+    /// What leaders have found as they ended, each with when to take it on.
+    suspects: VecDeque<(Instant, Leftover)>,
     /// By a number that each round of questions has to itself.
     under_way: BTreeMap<u64, Settlement>,
     last_number: u64,
@@ -77,6 +85,19 @@ impl Settlements {
     pub(super) fn adopt(&mut self, leftover: Leftover, traffic: &mut Traffic, view: View) {
         if traffic.requests().has_room(view.settings().memory.requests()) {
             self.begin(leftover, None, traffic, view);
+        }
+    }
+
+    /// A settlement of an attempt that has ended by then changes nothing.
+    pub(super) fn adopt_later(&mut self, leftover: Leftover, view: View) {
+        if self.suspects.len() < MOST_SUSPECTS {
+            self.suspects.push_back((view.now() + SUSPECTED_FOR, leftover));
+        }
+    }
+
+    pub(super) fn on_tick(&mut self, traffic: &mut Traffic, view: View) {
+        while let Some((_, leftover)) = self.suspects.pop_front_if(|it| it.0 <= view.now()) {
+            self.adopt(leftover, traffic, view);
         }
     }
 

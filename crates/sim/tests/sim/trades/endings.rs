@@ -337,6 +337,26 @@ fn a_dead_coordinators_trade_ends_although_its_partitions_never_stop_moving()
     Ok(())
 }
 
+/// Bob's zone is near itself and far from the others, so he changes his leader many times under each hold.
+#[test]
+fn a_live_trade_ends_although_its_holder_never_stops_moving() -> Result<(), Violation> {
+    let mut market = Market::open()?;
+    let (bob, payment) = (market.bob.clone(), market.payment(1));
+    market.cluster.inflict(Harm::Lag(100).on(market.cluster.zone(ZoneId(0))));
+    let call = market.cluster.begin_asking(None, COORDINATOR, &market.ada, payment);
+    for turn in 1.. {
+        let moving = Operation::Move { site: format!("z1-s{}", turn % 3), id: None };
+        market.cluster.ask_as(None, NodeId(3), &bob, moving)?.expect("it is whole");
+        market.cluster.wait(5)?;
+        if let Some(answer) = market.cluster.answer_to(call) {
+            assert!(answer.is_ok(), "{answer:?} after {turn} moves");
+            break;
+        }
+    }
+    assert_eq!(market.paid()?, 1);
+    Ok(())
+}
+
 #[test]
 fn a_stranded_hold_ends_although_its_partition_never_stops_moving() -> Result<(), Violation> {
     let mut market = Market::open()?;
