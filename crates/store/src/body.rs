@@ -94,6 +94,7 @@ impl Body {
     #[cold]
     pub fn trade_level(&self) -> Level {
         match self.trade_step() {
+            Some(step) if step.manner() == crate::Manner::Last => Level::FIFTH,
             Some(TradeStep::Prepare { request: Some(_), .. }) => Level::FOURTH,
             Some(
                 TradeStep::Conclude(_)

@@ -56,6 +56,11 @@ impl Level {
         self >= Self::FIFTH
     }
 
+    /// Whether a part of a trade that finds its partition full holds only its own keys, and is tried again as the last.
+    pub fn asks_full_parts_last(self) -> bool {
+        self >= Self::FIFTH
+    }
+
     /// Whether a snapshot's head may be sent in slices.
     pub fn slices_heads(self) -> bool {
         self >= Self::FIFTH

@@ -143,6 +143,8 @@ pub enum Manner {
     Deciding,
     /// It joins a line for those that it only counts with. All other parts must hold theirs by then.
     InLine,
+    /// Like `Alone`, for a part that has found its partition full. All others hold their keys by then. It needs level 5.
+    Last,
 }
 
 impl TradeRequest {

@@ -61,7 +61,7 @@ impl Lines {
     /// Whether the preparation's coordinator should try another manner. Nobody joins a line that is stuck.
     fn turns_away(&mut self, body: &Body, state: &State, is_stuck: impl FnOnce() -> bool) -> bool {
         match body.manner() {
-            Manner::Alone => false,
+            Manner::Alone | Manner::Last => false,
             Manner::InLine => is_stuck(),
             Manner::Deciding => {
                 let mut decisions =

@@ -5,6 +5,7 @@
 //! Even a failure goes through the decider, since another attempt may have succeeded, or may yet.
 //!
 //! A part that a crowd counts with is asked last, to join a line, while all the others hold their keys: the decider too.
+//! So is one that has found its partition full. No hold keeps that so, but it is then true at one moment with all the conditions.
 //!
 //! **A client hears that its trade applied only once every part has its version.** A hold whose decider is out of reach
 //! lets writes to other keys by, so the client's next write could otherwise get an earlier one.
@@ -14,7 +15,7 @@ use edgeward_schema::{Address, Answer, Failure, Fate, Operation, Trade};
 use edgeward_store::limits::{MAX_HELD_READ_BYTES, MAX_SMALL_TRADE_BYTES};
 use edgeward_store::{
     ActionResult, Body, Decision, Finding, Found, Level, Manner, Party, Prepared, Rejection,
-    RequestId, Stopped, TradeRequest, TradeStep, Verdict, Written,
+    RequestId, Stopped, TradeRequest, TradeStep, Verdict, Version, Written,
 };
 
 use super::errand::{Errand, Progress};
@@ -46,12 +47,26 @@ enum Approach {
     /// The part with this number joins a line.
     InLine(usize),
     Patient,
+    /// The part with this number has found its partition full.
+    Last(usize),
+}
+
+impl Approach {
+    /// The part that prepares while all others hold their keys.
+    fn last(self) -> Option<usize> {
+        match self {
+            Self::InLine(number) | Self::Last(number) => Some(number),
+            Self::Usual | Self::Patient => None,
+        }
+    }
 }
 
 /// What it waits to hear.
 enum Stage {
     Locating(Locating),
     Preparing,
+    /// Nothing more, since the part with this number must be asked last.
+    Full(usize),
     /// Whether an earlier call has made the trade, which is otherwise refused like this.
     Recalling(Failure),
     Deciding,
@@ -97,11 +112,12 @@ impl Attempt {
         }
     }
 
-    /// The attempt that follows one which the part with this number found crowded. Its decider has been found.
+    /// The attempt that follows one which the part with this number found crowded, or full. Its decider has been found.
     pub(super) fn after_crowd(self, number: usize, errand: &mut Errand) -> Self {
         let approach = match self.approach {
+            _ if matches!(self.stage, Stage::Full(_)) => Approach::Last(number),
             Approach::Usual => Approach::InLine(number),
-            Approach::InLine(_) | Approach::Patient => Approach::Patient,
+            _ => Approach::Patient,
         };
         let id = errand.draw_id(self.id.issued_ms());
         let mut next = Self::new(self.trade, (id, self.decider), approach);
@@ -115,7 +131,7 @@ impl Attempt {
         self.holders =
             self.unasked.iter().map(|it| self.trade.parts[*it].address.clone()).collect();
         (self.results[self.decider], self.stage) = (Some(Vec::new()), Stage::Preparing);
-        if let Approach::InLine(last) = self.approach {
+        if let Some(last) = self.approach.last() {
             (self.results[self.decider], self.unasked, self.has_own_hold) =
                 (None, vec![last], true);
             let first = Vec::from_iter((0..self.results.len()).filter(|it| *it != last));
@@ -147,8 +163,12 @@ impl Attempt {
                 // With no other that prepares beside it, it holds nothing yet, and may wait.
                 Approach::InLine(last) if number == self.decider => (Manner::Deciding, last),
                 Approach::InLine(last) if number == last => (Manner::InLine, number),
-                Approach::InLine(_) | Approach::Patient => (Manner::Alone, number),
+                Approach::Last(last) if number == self.decider => (Manner::Alone, last),
+                Approach::Last(last) if number == last => (Manner::Last, number),
+                _ => (Manner::Alone, number),
             };
+            // A decider that holds alone must leave no mark where its result will be.
+            let request = request.filter(|_| number != self.decider || manner == Manner::Deciding);
             let request = request.map(|it| TradeRequest { manner, ..it });
             let others =
                 (0..parts.len()).filter(|it| ![number, self.decider, unnamed].contains(it));
@@ -172,6 +192,18 @@ impl Attempt {
         errand: &mut Errand,
     ) -> Progress {
         let Some(number) = part.map(usize::from) else { return self.on_decided(result, errand) };
+        match (self.on_part(number, result, errand), &self.stage) {
+            (_, &Stage::Full(full)) => self.give_up(Progress::Crowded(full), errand),
+            (progress, _) => progress,
+        }
+    }
+
+    fn on_part(
+        &mut self,
+        number: usize,
+        result: Result<Answer, Failure>,
+        errand: &mut Errand,
+    ) -> Progress {
         match (&mut self.stage, result) {
             (Stage::Recalling(_) | Stage::Deciding | Stage::Confirming, _) => {}
             _ if !errand.is_awaited() => return self.give_up(Progress::Again, errand),
@@ -219,6 +251,18 @@ impl Attempt {
             Failure::Rejected(it)
                 if number == self.decider && self.has_own_hold && it.is_of_action() =>
             {
+                if matches!(self.approach, Approach::Last(_)) {
+                    self.on_prepared(
+                        number,
+                        Written {
+                            version: Version(0),
+                            failed_condition: None,
+                            results: Vec::new(),
+                        },
+                        errand,
+                    );
+                    return Progress::Waiting;
+                }
                 Progress::Crowded(number)
             }
             Failure::Rejected(Rejection::Sealed) => Progress::Done(Err(failure)),
@@ -275,6 +319,13 @@ impl Attempt {
             return self.ask_to_prepare(&rest, errand);
         }
         if let Some((number, rejection)) = self.stopped.take() {
+            if matches!(rejection, Rejection::PartitionFull { .. })
+                && self.approach != Approach::Last(number)
+                && errand.view().catalog().level.asks_full_parts_last()
+            {
+                self.stage = Stage::Full(number);
+                return;
+            }
             let (is_before, steps_before) =
                 (number < self.decider, self.trade.steps_before(self.decider));
             return self.ask_decider(
@@ -317,7 +368,7 @@ impl Attempt {
         if !needs_part {
             self.release(errand);
             // The decider's own preparation, or its release, has fenced that attempt.
-            if matches!(self.approach, Approach::InLine(_)) {
+            if self.approach.last().is_some() {
                 self.id = errand.draw_id(self.id.issued_ms());
             }
         }

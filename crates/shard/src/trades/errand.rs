@@ -20,7 +20,7 @@ pub(super) enum Progress {
     Waiting,
     /// Another attempt may succeed.
     Again,
-    /// So may one at once, in another manner, since the part with this number is crowded.
+    /// So may one at once, in another manner, since the part with this number is crowded or full.
     Crowded(usize),
     /// It has committed, and a settlement will answer the client.
     Settling,

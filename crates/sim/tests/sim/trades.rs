@@ -5,6 +5,7 @@ mod confinement;
 mod deciders;
 mod endings;
 mod expiry;
+mod full;
 mod lines;
 mod neighbours;
 mod order;

@@ -141,6 +141,7 @@ impl Contents {
                     manner = Manner::InLine;
                     (part, Some(id))
                 }
+                ref step if step.manner() == Manner::Last => (part, Some(id)),
                 TradeStep::Prepare { others, .. } if others.is_empty() => (part, None),
                 TradeStep::Decide(Decision { attempt, .. }) => (part, Some(attempt)),
                 _ => (part, Some(id)),
@@ -298,10 +299,11 @@ impl Contents {
         let plan = match self.plan_part(part, Version(0), read_room, clock, pager)? {
             Ok(plan) => plan,
             Err(Err(rejection)) if self.level >= Level::THIRD => {
-                // Any write could make room, so a part that lacks it stands for every key.
-                let is_full = matches!(rejection, Rejection::PartitionFull { .. });
-                let rest =
-                    || (is_full && self.level >= Level::FOURTH).then(|| Claim::everything(false));
+                // Any write could make room, so at level 4 a part that lacks it stands for every key.
+                let holds_all = matches!(rejection, Rejection::PartitionFull { .. })
+                    && self.level >= Level::FOURTH
+                    && !self.level.asks_full_parts_last();
+                let rest = || holds_all.then(|| Claim::everything(false));
                 if self.is_held(rest) {
                     return Ok(Err(Rejection::Abandoned));
                 }
