@@ -19,4 +19,18 @@ A keeper's word counts against any run that only provisional ones have followed,
 
 **Cost.** One more log record after a reboot. It uses a bit of the mark that a disk's own history left clear, from level 5 on.
 
-**What is left.** Until `finalize` a restart still ends the doubt. So do 32 runs while that keeper stays silent, since the history holds no more.
+## Three more ways to end it
+
+Reading found that the doubt still ended after 32 runs, at any restart before `finalize`, and once the silent keeper was drained. The simulator showed all three.
+
+| cause | fix |
+|---|---|
+| Every run after the reboot was provisional, so the history could not tell which to keep | The bit now marks the run whose *end* is in doubt, which is only one that a start with no seal followed. Such a run is never dropped. With 16 of them, the next such start waits for all its keepers |
+| The bit waited for level 5 | `bf22d2d2` stores that bit and never reads it in a disk's own history, so it needs no level. A run of that release on the disk keeps it too, for 32 runs |
+| A keeper that was relieved no longer counted as unheard | It is asked until it answers, is removed, or its zone is given up. A start in doubt asks every node that is draining |
+
+**Tests.** The test of the history now has runs of 32 restarts, and replays its log at each start. The stories are `nor_does_it_after_its_nodes_have_restarted`, `nor_before_the_cluster_is_finalized` and `nor_once_that_keeper_is_draining`.
+
+**Cost.** Two more records after a reboot. Beside a dead keeper, an old disk heals only once that is removed, where a drain used to do. A node's 17th reboot beside it needs its mates or a word.
+
+**What is left.** A restart forgets a silent keeper that an added node has displaced. Remembering those takes a new record, and asking every node would let any dead one stop all healing.

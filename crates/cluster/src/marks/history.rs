@@ -3,14 +3,15 @@
 //! The log holds these as marks of the node's own disk. A void one stands for a run that has yet to end.
 //! Only a run that listed before any keeper had answered has an era here.
 //!
-//! **What a late keeper could prove of a disk, it can still prove after a restart.** A run that passed before some keeper
-//! had spoken of its predecessors is *provisional*, which its mark shows as lapsed. So is the run after it, until one has
-//! heard all its keepers, has healed or is vouched for.
-
-use std::mem::replace;
+//! **What a late keeper could prove of a disk, it can still prove after any number of restarts.** If a run passes with no seal,
+//! and before some keeper has spoken, the end of the run before it is *in doubt*, which its mark shows as lapsed. Such a run
+//! is never dropped, until a later one has heard all its keepers, has healed or is vouched for.
 
 use edgeward_schema::Mark;
 use edgeward_storage::Lsn;
+
+/// The rest of the history is for the latest runs.
+const MOST_IN_DOUBT: usize = Mark::RUNS / 2;
 
 /// Oldest first.
 #[derive(Default)]
@@ -20,7 +21,9 @@ impl History {
     pub(super) fn note(&mut self, run: Mark) {
         self.0.retain(|it| it.run_id != run.run_id);
         self.0.push(run);
-        self.0.drain(..self.0.len().saturating_sub(Mark::RUNS));
+        if self.0.len() > Mark::RUNS {
+            self.0.remove(self.0.iter().position(|it| !it.has_lapsed).unwrap_or(0));
+        }
     }
 
     /// Ends the last run at `found`, where the log ended at this start. The result must be in the run's
@@ -37,25 +40,37 @@ impl History {
 
     /// Whether `mark` is past what the disk has of its run, and no run since can have made up for that.
     pub(super) fn has_lost_end_of(&self, mark: Mark, present: u32) -> bool {
-        let mut is_open = true;
-        let mut open = self.before(present).take_while(|run| replace(&mut is_open, run.has_lapsed));
+        let last = self.0.iter().rfind(|run| run.run_id != present);
+        let mut open = self.in_doubt().chain(last);
         !mark.is_void() && open.any(|run| mark.covers(*run) && !run.covers(mark))
     }
 
-    /// Whether a keeper may have more of an earlier run than the disk. A seal speaks only for the last.
-    pub(super) fn may_have_lost_an_end(&self, present: u32, is_sealed: bool) -> bool {
-        !is_sealed || self.before(present).next().is_some_and(|run| run.has_lapsed)
+    /// Whether a keeper may have more of some run than the disk, whatever a seal says of the last.
+    pub(super) fn has_doubts(&self) -> bool {
+        self.in_doubt().next().is_some()
     }
 
-    /// The `present` run is no longer provisional. Returns what must be logged, if it was.
-    pub(super) fn confirm(&mut self, present: u32) -> Option<Mark> {
-        let run = self.0.last_mut().filter(|run| run.run_id == present)?;
-        replace(&mut run.has_lapsed, false).then_some(*run)
+    /// Whether the last run can be put in doubt too.
+    pub(super) fn has_room_for_doubt(&self) -> bool {
+        self.in_doubt().count() < MOST_IN_DOUBT
     }
 
-    /// Newest first.
-    fn before(&self, present: u32) -> impl Iterator<Item = &Mark> {
-        self.0.iter().rev().filter(move |run| run.run_id != present)
+    /// Puts the last run in doubt, before the present one is noted. Returns what must be logged.
+    pub(super) fn doubt_last_run(&mut self) -> Option<Mark> {
+        let last = self.0.last_mut().filter(|run| !run.has_lapsed)?;
+        last.has_lapsed = true;
+        Some(*last)
+    }
+
+    /// Ends all doubt. Returns what must be logged, which a replay puts last, and so includes every later run.
+    pub(super) fn confirm(&mut self) -> &[Mark] {
+        let first = self.0.iter().position(|run| run.has_lapsed).unwrap_or(self.0.len());
+        self.0.iter_mut().for_each(|run| run.has_lapsed = false);
+        &self.0[first..]
+    }
+
+    fn in_doubt(&self) -> impl Iterator<Item = &Mark> {
+        self.0.iter().filter(|run| run.has_lapsed)
     }
 
     /// Whether one more run may list unanswered, and not crowd out the run of `era`, whose mark the keepers may still hold.
@@ -83,43 +98,71 @@ mod tests {
     #[derive(Clone, Copy, Debug, PartialEq)]
     enum Step {
         Restart,
+        ManyRestarts,
         Reboot,
         /// It ends before it has claimed a mark.
         FutileRun,
         Heal,
     }
 
-    /// Whether the keeper is named, and whether the disk has healed, after it lost the end of run 0.
-    fn after(steps: &[Step]) -> (bool, bool) {
-        let (mut history, mut present, mut is_named) = (History::default(), 0, false);
-        history.note(Mark::void(0));
-        let mut has_healed = false;
-        for step in [Step::Reboot].iter().chain(steps).chain(&[Step::Restart]) {
-            if *step == Step::Heal {
-                has_healed |= history.confirm(present).is_some();
-                continue;
+    /// A disk that has lost the end of run 0, and whose every start replays its log.
+    #[derive(Default)]
+    struct Disk {
+        history: History,
+        replayed: History,
+        present: u32,
+        has_claimed: bool,
+        is_named: bool,
+    }
+
+    impl Disk {
+        fn start(&mut self, step: Step) {
+            assert_eq!(self.replayed.0, self.history.0);
+            let is_sealed = self.has_claimed && step == Step::Restart;
+            self.present += 1;
+            let mut logged = Vec::from_iter(self.history.end_last_run(Lsn(5)));
+            self.is_named = !is_sealed || self.history.has_doubts();
+            self.has_claimed =
+                step != Step::FutileRun && (is_sealed || self.history.has_room_for_doubt());
+            if self.has_claimed {
+                logged.extend((!is_sealed).then(|| self.history.doubt_last_run()).flatten());
+                self.history.note(Mark::void(self.present));
+                logged.push(Mark::void(self.present));
             }
-            present += 1;
-            history.end_last_run(Lsn(5));
-            is_named = history.may_have_lost_an_end(present, *step == Step::Restart);
-            if *step != Step::FutileRun {
-                history.note(Mark { has_lapsed: is_named, ..Mark::void(present) });
+            logged.into_iter().for_each(|it| self.replayed.note(it));
+        }
+    }
+
+    /// Whether the keeper is named, and whether the disk has healed.
+    fn after(steps: &[Step]) -> (bool, bool) {
+        let (mut disk, mut has_healed) = (Disk::default(), false);
+        disk.history.note(Mark::void(0));
+        disk.replayed.note(Mark::void(0));
+        for step in [Step::Reboot].iter().chain(steps).chain(&[Step::Restart]) {
+            match step {
+                Step::Heal => {
+                    has_healed = true;
+                    disk.history.confirm().iter().for_each(|it| disk.replayed.note(*it));
+                }
+                Step::ManyRestarts => (0..Mark::RUNS).for_each(|_| disk.start(Step::Restart)),
+                step => disk.start(*step),
             }
         }
-        assert_eq!(history.has_lost_end_of(HELD, present), !has_healed, "{steps:?}");
-        (is_named, has_healed)
+        assert_eq!(disk.history.has_lost_end_of(HELD, disk.present), !has_healed, "{steps:?}");
+        (disk.is_named, has_healed)
     }
 
     #[test]
     fn in_every_order_of_runs_a_late_keeper_is_named_and_heeded_until_the_disk_has_healed() {
-        let all = [Step::Restart, Step::Reboot, Step::FutileRun, Step::Heal];
+        let all = [Step::Restart, Step::ManyRestarts, Step::Reboot, Step::FutileRun, Step::Heal];
         for length in 0..8 {
-            for number in 0..1 << (2 * length) {
-                let steps = Vec::from_iter((0..length).map(|at| all[number >> (2 * at) & 3]));
+            for number in 0..5_usize.pow(length) {
+                let steps = Vec::from_iter((0..length).map(|at| all[number / 5_usize.pow(at) % 5]));
                 let (is_named, has_healed) = after(&steps);
                 assert!(is_named || has_healed, "{steps:?}");
             }
         }
         assert_eq!(after(&[Step::Heal, Step::Restart]), (false, true));
+        assert_eq!(after(&[Step::Reboot; 2 * Mark::RUNS]), (true, false));
     }
 }

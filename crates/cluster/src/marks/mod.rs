@@ -25,6 +25,7 @@ mod history;
 mod keepers;
 mod offers;
 mod register;
+mod unheard;
 
 use std::cmp::Reverse;
 use std::time::Duration;
@@ -40,6 +41,7 @@ use history::History;
 pub use keepers::keepers;
 use keepers::{claiming_quorum, listing_quorum};
 use register::Register;
+use unheard::Unheard;
 
 use crate::output::{Output, Outputs};
 use crate::peers::Detector;
@@ -103,8 +105,7 @@ struct Run {
     is_layout_recent: bool,
     has_operators_word: bool,
     solos: Doubt,
-    /// The keepers of its start that have never answered it.
-    unheard: Vec<NodeId>,
+    unheard: Unheard,
 }
 
 /// What a keeper's answer says of the disk.
@@ -190,10 +191,8 @@ impl Marks {
     /// A keeper whose answer could still show a current disk to be old.
     #[inline]
     pub fn unheard_keeper(&self) -> Option<NodeId> {
-        self.run.unheard.first().copied().filter(|_| {
-            !self.is_vouched_for
-                && self.history.may_have_lost_an_end(self.run.id, self.run.is_sealed)
-        })
+        let is_in_doubt = || !self.run.is_sealed || self.history.has_doubts();
+        self.run.unheard.first().filter(|_| !self.is_vouched_for && is_in_doubt())
     }
 
     /// Has the log listed up to `through` at once.
@@ -238,7 +237,7 @@ impl Marks {
                 is_layout_recent: false,
                 solos: Doubt { holds: doubts_solos, logged: doubts_solos },
                 has_operators_word: false,
-                unheard: Vec::new(),
+                unheard: Unheard::default(),
             },
             standing: Standing::Unknown,
             is_vouched_for: false,
@@ -349,14 +348,19 @@ impl Marks {
     pub(crate) fn on_catalog(&mut self, catalog: &Catalog) {
         let nodes = keepers(catalog, self.me.node);
         self.run.hears_firsthand = catalog.level >= Level::THIRD;
+        if self.run.found_catalog.is_none() && self.history.has_doubts() {
+            self.run.unheard.add_draining(self.me.node, catalog);
+        }
         let found = *self.run.found_catalog.get_or_insert(catalog.version);
         self.run.is_layout_recent = catalog.layout_version <= found + 2;
         self.rests_until = Default::default();
         self.keepers.retain(|keeper| nodes.contains(&keeper.node));
-        self.run.unheard.retain(|node| nodes.contains(node));
+        self.run.unheard.on_catalog(catalog, &nodes);
         for node in nodes {
             if self.keepers.iter().all(|keeper| keeper.node != node) {
-                self.run.unheard.extend((self.standing == Standing::Unknown).then_some(node));
+                if self.standing == Standing::Unknown {
+                    self.run.unheard.add(node);
+                }
                 self.keepers.push(Keeper { node, answer: None, asked: None, unanswered: 0 });
             }
         }
@@ -384,7 +388,9 @@ impl Marks {
         {
             self.found_old(format!("it lacks what its keeper {} has on record", header.from.node));
         }
-        self.run.unheard.retain(|node| *node != header.from.node || run_id != self.run.id);
+        if run_id == self.run.id {
+            self.run.unheard.on_answer(header.from.node);
+        }
         // An old disk has an old catalog, whose keepers may have been relieved long ago.
         let knows_keepers =
             header.catalog_version <= catalog.version || self.standing != Standing::Unknown;
@@ -433,24 +439,11 @@ impl Marks {
             outputs.push(Output::Event(event));
         }
         match self.run.claim {
-            Claim::Unlogged if self.has_reason_to_claim() => {
-                let is_answered = self.keepers.iter().any(|it| it.answer.is_some());
-                let era = if is_answered { 0 } else { self.run.era };
-                let has_lapsed = catalog.level >= Level::FIFTH && self.unheard_keeper().is_some();
-                let run = Mark { era, has_lapsed, ..Mark::void(self.run.id) };
-                self.history.note(run);
-                outputs.log(LogRecord::Mark(self.me, run));
-                self.run.claim = Claim::LoggedAt(Lsn(last.0 + 1));
-            }
+            Claim::Unlogged if self.has_reason_to_claim() => self.log_claim(last, outputs),
             Claim::LoggedAt(record) if record <= synced => self.run.claim = Claim::Synced,
             _ => {}
         }
-        if self.standing == Standing::Current
-            && self.unheard_keeper().is_none()
-            && let Some(run) = self.history.confirm(self.run.id)
-        {
-            outputs.log(LogRecord::Mark(self.me, run));
-        }
+        self.follow_doubt(now, outputs);
         self.log_judgement(self.present_judgement(peers), outputs);
         for at in 0..self.keepers.len() {
             self.keepers[at].forget_if_restarted(peers);
@@ -470,6 +463,34 @@ impl Marks {
             if question == Keeping::Read || position < self.wanted {
                 self.rests_until.1 = position;
             }
+        }
+    }
+
+    /// Whether its claim would leave the end of the last run in doubt.
+    fn would_doubt(&self) -> bool {
+        !self.run.is_sealed && self.unheard_keeper().is_some()
+    }
+
+    /// The log ends at `last`.
+    fn log_claim(&mut self, last: Lsn, outputs: &mut Outputs) {
+        let doubted = self.would_doubt().then(|| self.history.doubt_last_run()).flatten();
+        let is_answered = self.keepers.iter().any(|it| it.answer.is_some());
+        let era = if is_answered { 0 } else { self.run.era };
+        let run = Mark { era, ..Mark::void(self.run.id) };
+        self.history.note(run);
+        doubted.into_iter().chain([run]).for_each(|it| outputs.log(LogRecord::Mark(self.me, it)));
+        self.run.claim = Claim::LoggedAt(Lsn(last.0 + 1 + u64::from(doubted.is_some())));
+    }
+
+    /// Asks the relieved keepers that could still show the disk to be old, or ends the doubt if there is nobody.
+    fn follow_doubt(&mut self, now: Instant, outputs: &mut Outputs) {
+        if self.unheard_keeper().is_some() {
+            let due = self.run.unheard.take_due(now, now + LIST_EVERY).iter();
+            for node in due.filter(|node| self.keepers.iter().all(|it| it.node != **node)) {
+                outputs.send(*node, PeerMessage::Keeping(Box::new(Keeping::Read)));
+            }
+        } else if self.standing == Standing::Current {
+            self.history.confirm().iter().for_each(|it| outputs.log(LogRecord::Mark(self.me, *it)));
         }
     }
 
@@ -569,6 +590,7 @@ impl Marks {
             Standing::Unknown => {
                 let (all, agreeing) = (self.keepers.len(), self.saying(Word::For).count());
                 (self.is_witnessed() || have_all_answered(&self.keepers) || self.judgement.era == 0)
+                    && (!self.would_doubt() || self.history.has_room_for_doubt())
                     && agreeing >= self.witnesses()
                     && agreeing + self.saying(Word::Blank).count() >= claiming_quorum(all)
             }
