@@ -105,7 +105,10 @@ func (d *Director) wipe(id int) { cluster.Must(os.RemoveAll(d.Cluster.Data(id)))
 
 func (d *Director) copyOf(id int) string { return d.Cluster.Path(fmt.Sprintf("n%d.copy", id)) }
 
-func (d *Director) rollBack(id int) { cluster.Copy(d.copyOf(id), d.Cluster.Data(id)) }
+func (d *Director) rollBack(id int) {
+	cluster.Copy(d.copyOf(id), d.Cluster.Data(id))
+	d.Cluster.ForgetDisk(id)
+}
 
 func (d *Director) replaceDisk(id int) {
 	d.wipe(id)
@@ -137,6 +140,7 @@ func (d *Director) outdate(id int) {
 // refound brings back the oldest disk of all, which votes although it is empty. The node may have had others since.
 func (d *Director) refound(id int) {
 	cluster.Copy(d.Cluster.Founding(id), d.Cluster.Data(id))
+	d.Cluster.ForgetDisk(id)
 	d.disks.MayReplace(id)
 	d.oldDisks[id] = oldDisk{seen: true, needsOperator: true}
 }
