@@ -110,6 +110,7 @@ impl IdentityArgs {
                 secrets.draw_founding()?;
             }
             folder::found(self.data(), secrets.disk_owner(&topology)?, grant.node.0)?;
+            folder::note_founder(self.data(), grant.level)?;
         }
         application.confirm().await;
         tracing::info!(node = %grant.node, is_founder = grant.is_founder, "joined");

@@ -8,7 +8,7 @@ use crate::output::Outputs;
 use crate::past::Past;
 
 /// Version zero is whatever the topology file says, at the level of the release that founded the cluster.
-/// **Only a founding disk that this release made may announce this release's level.** Any other learns the level from its first header.
+/// **A founding disk announces no higher level than its founder's.** Any other learns the level from its first header.
 pub(crate) fn first_catalog(
     past: &Past,
     me: Member,
@@ -21,9 +21,9 @@ pub(crate) fn first_catalog(
         Some(saved) if saved.version > 0 => saved,
         Some(saved) => Catalog { level: saved.level, ..founding },
         None if past.boot() > 0 || me != Member::founding(me.node) => founding,
-        None if past.may_be_of_earlier_release() => founding,
+        None if past.founders_level() == founding.level => founding,
         None => {
-            let catalog = Catalog { level: spoken.min(Level::NEWEST), ..founding };
+            let catalog = Catalog { level: spoken.min(past.founders_level()), ..founding };
             outputs.log(LogRecord::Catalog(catalog.encode()));
             catalog
         }

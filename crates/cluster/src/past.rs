@@ -2,7 +2,9 @@
 
 use bytes::Bytes;
 use edgeward_paxos::Member;
-use edgeward_schema::{Catalog, Facts, IncarnationRecord, Judgement, LogRecord, Mark, PeerRuns};
+use edgeward_schema::{
+    Catalog, Facts, IncarnationRecord, Judgement, Level, LogRecord, Mark, PeerRuns,
+};
 use edgeward_storage::Error;
 
 use crate::watermarks::Watermarks;
@@ -10,7 +12,8 @@ use crate::watermarks::Watermarks;
 /// Gathered from the last checkpoint and from the log after it, for [`crate::Cluster::new`].
 #[derive(Default)]
 pub struct Past {
-    may_be_of_earlier_release: bool,
+    /// The most at which its cluster may begin, unless that is this release's level.
+    founders_level: Option<Level>,
     boot: u32,
     catalog: Bytes,
     incarnations: Vec<IncarnationRecord>,
@@ -52,13 +55,17 @@ impl Past {
         past
     }
 
-    /// Says whether an earlier release may have founded the cluster, and so may still be running in it.
-    pub fn note_founder(&mut self, may_be_of_earlier_release: bool) {
-        self.may_be_of_earlier_release = may_be_of_earlier_release;
+    /// Says which release founded the cluster, and so may still be running in it. Those of level 4 named a founding,
+    /// and `noted` no level.
+    pub fn note_founder(&mut self, lacks_founding: bool, noted: Option<u32>) {
+        self.founders_level = match lacks_founding {
+            true => Some(Level::default()),
+            false => noted.map_or(Some(Level::FOURTH), Level::new),
+        };
     }
 
-    pub(crate) fn may_be_of_earlier_release(&self) -> bool {
-        self.may_be_of_earlier_release
+    pub(crate) fn founders_level(&self) -> Level {
+        self.founders_level.unwrap_or(Level::NEWEST)
     }
 
     /// Takes the next record of the log, and gives it back if it is about a partition.

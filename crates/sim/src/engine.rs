@@ -26,6 +26,7 @@ impl Engine {
     pub(crate) fn start_node(&self, settings: Settings, topology: &Topology, seed: u64) -> Node {
         let recovered = Recovered {
             lacks_founding: false,
+            founders_level: Some(u32::MAX),
             free_bytes: None,
             label: Label { cluster: topology.cluster_id(), node: settings.me.0, incarnation: 0 },
             mended: Vec::new(),

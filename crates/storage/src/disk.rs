@@ -32,6 +32,8 @@ pub struct Recovered {
     pub is_adopted: bool,
     /// Whether no tie of it names a founding, so that an earlier release may have founded its cluster.
     pub lacks_founding: bool,
+    /// The level of the release that founded it, if that has noted it.
+    pub founders_level: Option<u32>,
     /// What the caller found as it sealed the disk for this run.
     pub last_seal: LastSeal,
     /// The host's boot clock as it did so.
@@ -158,6 +160,7 @@ impl Verified {
             host_ms: 0,
             may_have_moved: false,
             lacks_founding: false,
+            founders_level: Some(u32::MAX),
             last_seal: LastSeal::Missing,
             free_bytes: None,
             reader: Arc::new(tables.clone()),

@@ -140,7 +140,8 @@ fn found_here(
     let owner = secrets.disk_owner(&topology)?;
     let found = |node: NodeId| {
         secrets.issue(&topology, node, days)?;
-        anyhow::Ok(folder::found(&data(node), owner.clone(), node.0)?)
+        folder::found(&data(node), owner.clone(), node.0)?;
+        anyhow::Ok(folder::note_founder(&data(node), Level::NEWEST.number())?)
     };
     // Each disk costs a dozen syncs, which overlap well.
     std::thread::scope(|scope| {

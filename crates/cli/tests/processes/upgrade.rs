@@ -170,6 +170,18 @@ async fn zones_restart_side_by_side_while_a_node_is_dead_elsewhere() {
 }
 
 #[test]
+fn disks_with_no_note_of_their_founder_begin_at_the_last_releases_level() {
+    let file = TopologyFile::grid([1, 3, 1], |_, _| 0, edgeward_local::loopback_addresses());
+    let cluster = TestCluster::create(TopologyFile { directory_partitions: 4, ..file }, &[]);
+    assert!(shell(&cluster, "rm $OUT/n?/data/disk/founder").status.success());
+    for (node, level) in [(0, 4), (1, Level::NEWEST.number()), (2, Level::NEWEST.number())] {
+        start(&cluster, NodeId(node), level);
+    }
+    until_well(&cluster);
+    check(&cluster, &[("status", 0, "at level 4.")]);
+}
+
+#[test]
 fn a_founder_whose_first_run_is_of_a_later_release_raises_no_level() {
     let file = TopologyFile::grid([1, 4, 1], |_, _| 0, edgeward_local::loopback_addresses());
     let cluster = TestCluster::create(TopologyFile { directory_partitions: 4, ..file }, &[]);
