@@ -5,6 +5,8 @@ How each bug showed, what caused it, the fix, its test and its cost. [The design
 
 ## Disks
 
+- [A version went back after fast clocks were mended](a-version-that-went-back-with-the-clocks.md)
+- [Disks that the last release had founded began at this one's level](a-founding-by-the-last-release.md)
 - [Volumes that were put back on rebooted hosts served without confirmed writes](volumes-put-back-on-rebooted-hosts.md)
 - [A keeper that had been dead was excused, and it alone knew](a-keeper-that-was-excused.md)
 - [Three disks that were proved old healed from each other](old-disks-that-healed-each-other.md)

@@ -82,6 +82,12 @@ impl Erasures {
             false => image,
         }
     }
+
+    /// The same for one that takes a lost partition's place, so that the name's next owner does not count as erased.
+    pub(crate) fn after_loss(&self, image: Image) -> Image {
+        let version = self.0.get(&hash(&image.name)).map_or(0, |it| *it).max(image.version);
+        Image { version, ..self.empty_if_erased(image) }
+    }
 }
 
 fn hash(name: &[u8]) -> String {
@@ -91,6 +97,13 @@ fn hash(name: &[u8]) -> String {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn an_erased_image_is_loaded_where_its_note_ends() {
+        let erasures = Erasures([(hash(b"ada"), 5)].into());
+        let image = erasures.after_loss(Image { name: "ada".into(), ..Image::default() });
+        assert!(image.is_deleted && !erasures.took(b"ada", image.version));
+    }
 
     #[tokio::test]
     async fn a_backup_that_names_no_cluster_heeds_every_note_of_its_keyspace() -> Result<()> {

@@ -431,7 +431,7 @@ async fn mend<'a>(
     match loader {
         Some(loader) => {
             let erasures = crate::Erasures::beside(&holdings.backups).await?;
-            loader.load_stream(images.map_ok(|it| erasures.empty_if_erased(it))).await?;
+            loader.load_stream(images.map_ok(|it| erasures.after_loss(it))).await?;
         }
         None => images.try_for_each(async |_| Ok(())).await?,
     }

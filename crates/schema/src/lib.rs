@@ -25,6 +25,7 @@ mod player;
 pub mod read_editions;
 mod record;
 mod request;
+pub mod setback;
 pub mod shares;
 mod stored;
 mod timing;

@@ -103,6 +103,8 @@ pub(crate) struct Shared {
     pub(crate) clock_offset_ms: AtomicI64,
     /// Added to the monotonic clock, this gives the agreed time. It is [`NOT_AGREED`] at first.
     agreed_offset_ms: AtomicI64,
+    /// The latest time that had come, as of the last change of that offset or the next.
+    latest_ms: AtomicU64,
     /// Likewise for a time that has surely come, while there is no agreed time.
     reached_offset_ms: AtomicI64,
     /// And for the time that most zones vouch for.
@@ -154,6 +156,7 @@ impl NodeHandle {
             accepted_offset_ms: AtomicI64::new(NOT_AGREED),
             clock_offset_ms: AtomicI64::new(0),
             agreed_offset_ms: AtomicI64::new(NOT_AGREED),
+            latest_ms: AtomicU64::new(0),
             reached_offset_ms: AtomicI64::new(NOT_AGREED),
             vouched_offset_ms: AtomicI64::new(NOT_AGREED),
             caught_up_at: AtomicU64::new(NO_VERSION),
@@ -385,7 +388,12 @@ impl NodeHandle {
 
     /// The agreed time, or else one that has surely come. Only this may end anything.
     pub(crate) fn surely_past_ms(&self) -> u64 {
-        time_by(&self.shared.agreed_offset_ms).or_else(|| self.reached_ms()).unwrap_or(0)
+        self.shared.surely_past_ms()
+    }
+
+    /// How far that has ever come in this process. It is ahead of the agreed time once that has gone back.
+    pub(crate) fn latest_ms(&self) -> u64 {
+        self.shared.latest_ms.load(Relaxed)
     }
 
     /// Whether most zones' clocks show [`Self::unix_ms`]. That is enough for whatever can be undone.
@@ -467,6 +475,7 @@ impl NodePort {
         let offset_ms = agreed_ms as i64 - (now_us / 1000) as i64;
         // Every request reads it, so a store that changes nothing would still cost them a miss.
         if self.shared.agreed_offset_ms.load(Relaxed) != offset_ms {
+            self.shared.note_latest();
             self.shared.agreed_offset_ms.store(offset_ms, Relaxed);
         }
     }
@@ -479,6 +488,7 @@ impl NodePort {
         now_us: u64,
     ) {
         let offset_ms = |unix_ms| unix_ms as i64 - (now_us / 1000) as i64;
+        self.shared.note_latest();
         self.shared.reached_offset_ms.store(offset_ms(reached_ms), Relaxed);
         self.shared.vouched_offset_ms.store(vouched_ms.map_or(NOT_AGREED, offset_ms), Relaxed);
         self.shared.agreed_offset_ms.store(NOT_AGREED, Relaxed);
@@ -553,6 +563,14 @@ impl Shared {
         if is_write {
             self.activity.note_write(settings.tolerance, is_visitor, took_us, now_us);
         }
+    }
+
+    fn surely_past_ms(&self) -> u64 {
+        time_by(&self.agreed_offset_ms).or_else(|| time_by(&self.reached_offset_ms)).unwrap_or(0)
+    }
+
+    fn note_latest(&self) {
+        self.latest_ms.fetch_max(self.surely_past_ms(), Relaxed);
     }
 
     fn unix_ms(&self) -> u64 {

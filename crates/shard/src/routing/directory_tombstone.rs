@@ -49,6 +49,7 @@ pub struct WriteOff<'a> {
     zone: &'a str,
     is_abandoned: bool,
     unix_ms: u64,
+    version_clock_ms: u64,
     expects_trades: bool,
 }
 
@@ -56,7 +57,12 @@ impl<'a> WriteOff<'a> {
     /// As lost with or in `zone`, at an agreed time. An issued name that `is_abandoned` has nothing to
     /// restore, and finishes.
     pub fn new(zone: &'a str, is_abandoned: bool, unix_ms: u64) -> Self {
-        Self { zone, is_abandoned, unix_ms, expects_trades: false }
+        Self { zone, is_abandoned, unix_ms, version_clock_ms: unix_ms, expects_trades: false }
+    }
+
+    /// For an agreed time that has been [set back](edgeward_schema::setback).
+    pub fn with_versions_from(self, version_clock_ms: u64) -> Self {
+        Self { version_clock_ms, ..self }
     }
 
     /// See [`Descriptor::expects_trades`].
@@ -67,8 +73,9 @@ impl<'a> WriteOff<'a> {
     /// The entry for a directory that is being rebuilt. The partition may have had later generations
     /// than `known`, of which only the lost nodes knew.
     pub fn entry(self, address: &Address, known: u32) -> (Bytes, Bytes) {
-        let ballot =
-            Ballot::origin(known.min(u32::MAX - 1).max(generation_after_loss(self.unix_ms)));
+        let ballot = Ballot::origin(
+            known.min(u32::MAX - 1).max(generation_after_loss(self.version_clock_ms)),
+        );
         let entry = Entry::tombstone(ballot, &self.next(address, Version(0)));
         (Entry::key(address.id()), entry.encode())
     }
@@ -88,10 +95,10 @@ impl<'a> WriteOff<'a> {
     }
 
     fn next(self, address: &'a Address, first_version: Version) -> Descriptor<'a> {
-        let Self { zone, is_abandoned, unix_ms, expects_trades } = self;
+        let Self { zone, is_abandoned, unix_ms, version_clock_ms, expects_trades } = self;
         let blank = Descriptor::new(address);
         Descriptor {
-            version: version_after_loss(unix_ms).max(Version(first_version.0 + 1)),
+            version: version_after_loss(version_clock_ms).max(Version(first_version.0 + 1)),
             retention: Retention::refusing_before(unix_ms),
             lost_with: Some(zone),
             is_abandoned: is_abandoned && blank.issued_name().is_some(),

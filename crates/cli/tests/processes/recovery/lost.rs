@@ -16,6 +16,7 @@ use serde_json::json;
 use super::recorders::Recorders;
 use super::{names, text};
 use crate::clients::until_well;
+use crate::clocks::jump_to;
 use crate::support::{PATIENCE, TestCluster, grid, until};
 
 async fn until_gold(partition: &Partition, wanted: &str) {
@@ -259,4 +260,22 @@ async fn a_lost_zone_can_be_removed_and_then_serves_nothing_if_it_returns() {
     assert!(old.get("gold").timeout(Duration::from_secs(1)).await.is_err());
     assert_eq!(text(&new, "gold").await.unwrap(), "2");
     cluster.zone("z3").into_iter().for_each(|node| cluster.kill(node).unwrap());
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_write_off_after_fast_clocks_were_mended_begins_above_their_versions() {
+    let cluster = TestCluster::running(3, &["--no-follow"]);
+    let (outside, inside) = (cluster.client().await, cluster.client_at("z2-s0").await);
+    let ada = inside.partition("local", "ada");
+    ada.put("gold", "1").await.unwrap();
+    until_well(&cluster);
+    let backup = cluster.back_up("local", "");
+    jump_to(&cluster, 57_000);
+    cluster.run(&format!("restore {backup} --overwrite"));
+    let seen = ada.get("gold").await.unwrap().item.unwrap().version;
+    jump_to(&cluster, 0);
+    cluster.zone("z2").into_iter().for_each(|node| cluster.kill(node).unwrap());
+    cluster.run(&format!("lost restore z2 --from {backup} --confirm z2"));
+    let gold = outside.partition("local", "ada").get("gold").await.unwrap().item.unwrap();
+    assert!(gold.version > seen, "{} follows {seen}", gold.version);
 }

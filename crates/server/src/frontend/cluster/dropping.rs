@@ -9,7 +9,7 @@ use bytes::Bytes;
 use edgeward_api::{self as api, Error, Reason};
 use edgeward_node::edition::{Restore, number, public_name};
 use edgeward_node::{
-    Address, Answer, Catalog, Failure, Level, Operation, Request, is_registry, version_after_loss,
+    Address, Answer, Catalog, Failure, Level, Operation, Request, is_registry, setback,
 };
 use edgeward_store::{Body, RequestId, Write};
 use edgeward_topology::NodeId;
@@ -124,7 +124,7 @@ fn remove(catalog: &mut Catalog, given: &str, seen: u64, now_ms: u64) -> Result<
     if catalog.keyspaces.contains_key(edition) {
         check_closed(catalog, edition, seen)?;
         if catalog.level >= Level::FOURTH {
-            catalog.bequeath(edition, version_after_loss(now_ms).0, now_ms);
+            catalog.bequeath(edition, setback::unused_version(catalog, now_ms).0, now_ms);
         }
         catalog.finish_drop(edition);
     }

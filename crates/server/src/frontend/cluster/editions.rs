@@ -94,7 +94,7 @@ fn add_editions(
         };
         all.push((&given.name, settings));
     }
-    let now = version_after_loss(caller.handle.unix_ms()).0;
+    let now = version_after_loss(super::setbacks::version_clock_ms(&caller.handle)).0;
     let before = catalog.clone();
     let number = catalog.begin_restore(request.mark, &all, now.max(request.above_version + 1));
     let number = number.map_err(refusal)?;

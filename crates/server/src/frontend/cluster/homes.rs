@@ -9,7 +9,7 @@ use edgeward_api::node_status::Phase;
 use edgeward_api::{Error, Reason};
 use edgeward_node::{
     Address, Catalog, Configuration, Failure, Incarnation, Keyspace, Level, Listing, Member,
-    first_floor, homes, version_after_loss,
+    first_floor, homes, setback,
 };
 use edgeward_topology::NodeId;
 use futures_util::{StreamExt, TryStreamExt, stream};
@@ -89,7 +89,7 @@ impl Wanted {
             prefixes.push((&prefix[..], self.number_in(zone, &keyspace, catalog)?));
         }
         if self.was_used && !catalog.is_gone(name) {
-            catalog.bequeath(name, version_after_loss(self.now_ms).0, self.now_ms);
+            catalog.bequeath(name, setback::unused_version(catalog, self.now_ms).0, self.now_ms);
         }
         homes::add_keyspace(catalog, name, keyspace, &prefixes);
         Ok(())

@@ -486,7 +486,8 @@ impl Recovery {
         if !self.caller.handle.has_agreed_time() {
             return Err(answers::failure(&Failure::no_agreed_time()));
         }
-        let how = WriteOff::new(zone, is_abandoned, self.caller.handle.unix_ms());
+        let how = WriteOff::new(zone, is_abandoned, self.caller.handle.unix_ms())
+            .with_versions_from(super::setbacks::version_clock_ms(&self.caller.handle));
         Ok(how.expecting_trades(expects_trades && self.catalog.level >= Level::THIRD))
     }
 
