@@ -15,6 +15,6 @@ For 120,000 that takes 5.6 s, where it took over 20. It still grows with the par
 
 ## A roll beside a dark zone
 
-This is not mended. Here is its cause, by one run and by reading. A run's *gaps* are one set of nodes, and it is sound in groups that have none of them. Two nodes of one host restart together, so each has the other as a gap.
+This was [mended later](bugs/twins-that-spoiled-each-others-word.md). Here is its cause, by one run and by reading. A run's *gaps* are one set of nodes, and it is sound in groups that have none of them. Two nodes of one host restart together, so each has the other as a gap.
 Each later run adds up its neighbours' gaps, and so has both, although no group has both. With every zone up it asks everybody instead. Beside a dark zone it cannot, so it waits, and `can-stop` refuses the next host.
 A cure must let a claim speak only of groups on separate hosts. That changes the restart rule, and needs its model.

@@ -350,6 +350,7 @@ Calls that did not end, and watches that stopped.
 - [Futile runs pushed a seal's claim out](futile-runs-that-pushed-a-claim-out.md), so a node whose disk had been full waited for a dead mate.
 - [A repair took a node that was known to be dead](a-dead-recruit.md).
 - [A match was born on a node that lacked a new feed](a-match-born-without-its-feed.md), and the group missed its first write.
+- [Nodes of one host spoiled each other's word](twins-that-spoiled-each-others-word.md), so a dark zone held up a roll.
 - [Errors did not say what was awaited](errors-that-named-no-wait.md).
 - [Two bursts were taken for excess load](two-bursts.md), and a test that needs its cores.
 - [A short burst was taken for excess load](short-bursts.md): its half second was counted in whole periods.
@@ -482,7 +483,7 @@ Checks that were wrong, too kind, or dependent on timing.
 - [Sound invitations were refused, and bad topologies taken](refused-invitations.md).
 - [A restart waited for keepers that had never run, or shared a dead host](keepers-that-could-not-answer.md).
 - [No start mended a bad sector in a large value](a-bad-sector-in-a-value.md).
-- [A late question from before a reboot spoils a seal](a-late-question.md). Open: its fix could lose a write, and was undone.
+- [A late question from before a reboot spoils a seal](a-late-question.md). Its first fix could lose a write, and was undone.
 - [Two of the simulator's checks failed right histories](two-checks-that-cried-wolf.md).
 - [Copies that were given up were taken for saved](copies-taken-for-saved.md).
 - [A match that finished in its birth zone comes back with a backup](an-end-that-stayed-at-home.md). Open: its fix lost live matches, and was undone.

@@ -33,3 +33,13 @@ But there each run ended before the next began. With a run that freezes, the mod
 By reading, the code needs more luck. The first run must have had its mates' watermarks before it froze, must not reach its keepers afterwards, and must be cut off from C before C sees it alive.
 If it had C's report before it froze, it need not ask, and the write is lost with or without the rule. Neither history was run on real nodes.
 Both are in `crates/cluster/tests/restart/groups.rs`, under `a_run_that_thaws`.
+
+## The fix
+
+The neighbour judges, and the asker excuses nothing. If the run that it last saw alive answers again, it forgets the questions of other runs in between, provided that it has reported to none of them.
+Such a run is then superseded for good, and the live one counts without whatever it may have done. So the next run of that line can miss nothing that the live one does not. In the loss above C reported to the stranger, which is still remembered.
+The model of a group notes a run only when it is sent a report, so its bounds cover this rule. Nothing new is stored or sent.
+
+**Tests.** `a_question_spoils_a_seal_unless_it_got_no_report…` in `neighbours/seal.rs`, and the simulator's `seals::a_late_question_from_before_a_reboot_spoils_no_seal`.
+
+A process that ends within a round trip of the late question still waits.

@@ -6,14 +6,9 @@
 
 use std::collections::BTreeSet;
 
-use edgeward_topology::NodeId;
 use serde::{Deserialize, Serialize};
 
-use crate::{Configuration, Era, Member};
-
-/// A node is sound in every configuration that has none of these nodes. By default it is sound in none.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Gaps(Option<BTreeSet<NodeId>>);
+use crate::{Configuration, Era, Gaps, Member};
 
 /// The end of one node's reports.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -45,7 +40,7 @@ pub struct Sealed {
 impl Testimony {
     /// Where it is current, whatever the nodes that it has yet to hear may say.
     pub(crate) fn surely_current(&self) -> &Gaps {
-        static NOWHERE: Gaps = Gaps(None);
+        static NOWHERE: Gaps = Gaps::EVERYWHERE;
         if self.current.is_empty() { &self.current } else { &NOWHERE }
     }
 }
@@ -55,55 +50,5 @@ impl Sealed {
     pub(crate) fn holds(&self, group: &[Member], of: &Configuration) -> bool {
         self.claim.spare(of)
             && group.iter().filter(|it| self.unattested.contains(it.node)).count() <= 1
-    }
-}
-
-impl Gaps {
-    /// Those of a node that is sound everywhere.
-    pub fn none() -> Self {
-        Self(Some(BTreeSet::new()))
-    }
-
-    /// Whether the node is sound everywhere.
-    pub fn is_empty(&self) -> bool {
-        self.0.as_ref().is_some_and(BTreeSet::is_empty)
-    }
-
-    /// Whether the node is sound in no configuration that has `node`.
-    pub fn contains(&self, node: NodeId) -> bool {
-        self.0.as_ref().is_none_or(|nodes| nodes.contains(&node))
-    }
-
-    /// Leaves only what both say.
-    pub fn add(&mut self, other: &Self) {
-        match (&mut self.0, &other.0) {
-            (Some(ours), Some(theirs)) => ours.extend(theirs),
-            _ => self.0 = None,
-        }
-    }
-
-    pub(crate) fn of(nodes: impl IntoIterator<Item = NodeId>) -> Self {
-        Self(Some(nodes.into_iter().collect()))
-    }
-
-    #[inline]
-    pub(crate) fn spare(&self, configuration: &Configuration) -> bool {
-        self.is_empty() || !configuration.members().iter().any(|it| self.contains(it.node))
-    }
-
-    pub(crate) fn count(&self) -> usize {
-        self.0.as_ref().map_or(usize::MAX, BTreeSet::len)
-    }
-
-    pub(crate) fn are_within(&self, test: impl Fn(NodeId) -> bool) -> bool {
-        self.0.as_ref().is_some_and(|nodes| nodes.iter().copied().all(test))
-    }
-
-    /// Both are true, and it keeps the one that says more. A gap that is `costly` outweighs any others.
-    pub(crate) fn keep_better(&mut self, other: Self, is_costly: impl Fn(NodeId) -> bool) {
-        let cost = |gaps: &Self| (!gaps.are_within(|it| !is_costly(it)), gaps.count());
-        if cost(&other) <= cost(self) {
-            *self = other;
-        }
     }
 }

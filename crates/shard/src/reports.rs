@@ -19,7 +19,7 @@ use edgeward_schema::{
     Bookmark, Descriptor, Header, NodeMask, PeerMessage, ReportPage, ReportQuestion,
 };
 use edgeward_store::Level;
-use edgeward_topology::{NodeId, NodeState};
+use edgeward_topology::{NodeId, NodeState, Tolerance};
 
 use crate::heirs::is_heir;
 use crate::partitions::{Index, Partitions, take_report, withhold_forgotten};
@@ -391,6 +391,11 @@ impl Reports {
             neighbours.on_unjudged_loss();
         }
         let topology = view.topology();
+        if view.catalog().level >= Level::FIFTH {
+            let is_apart = topology.zone_holds(view.zone(), Tolerance::LOCAL);
+            let near = topology.zone(view.zone()).nodes.iter().filter(|_| is_apart);
+            neighbours.set_hosts(near.map(|it| (*it, topology.host_of(*it))));
+        }
         let zones = topology
             .zones()
             .iter()

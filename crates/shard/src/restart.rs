@@ -43,7 +43,8 @@ impl<'a> Restart<'a> {
     /// Answers that question, now that the asker's other runs are superseded.
     pub fn report(mut self, header: &Header, question: ReportQuestion, view: View) {
         if self.reports.admit_question(header, question, view) {
-            let sightings = self.neighbours().succession_mut().sightings_of(header.from.node);
+            let sightings =
+                self.neighbours().succession_mut().on_report(header.from.node, header.run_id);
             reports::send_page(header, question, sightings, self.partitions, self.traffic, view);
         }
     }

@@ -302,6 +302,16 @@ impl Cluster {
         self.publish(Catalog { topology, ..self.catalog.clone() })
     }
 
+    /// Says in the catalog that each site is one host.
+    pub fn name_hosts_by_site(&mut self) -> Result<(), Violation> {
+        let name = |it: Topology, node| {
+            it.with_host(node, &format!("site-{}", self.site_of(node).0))
+                .expect("it is in one zone")
+        };
+        let topology = self.all().iter().fold(self.catalog.topology.clone(), name);
+        self.publish(Catalog { topology, ..self.catalog.clone() })
+    }
+
     /// Says in the catalog that these nodes have one host.
     pub fn join_hosts(&mut self, nodes: Nodes) -> Result<(), Violation> {
         let join = |it: Topology, node| {

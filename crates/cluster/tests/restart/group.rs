@@ -57,6 +57,8 @@ struct Seal {
     hosted: Set,
     /// The unbroken line of runs since one that had caught up, if there is one.
     line: Set,
+    /// The same since one that was current.
+    current_line: Set,
     met: [Set; SEALED],
 }
 
@@ -79,8 +81,11 @@ struct Run {
     has_hearsay: bool,
     /// From its seal.
     line: Set,
+    current_line: Set,
     attesters: Set,
     firsthand: Set,
+    /// The mates that attest `current_line` firsthand.
+    backers: Set,
     /// The runs of each mate that it has reported to, and those that its seal names.
     met: [Set; SEALED],
     met_earlier: [Set; SEALED],
@@ -285,6 +290,7 @@ impl Member {
         }
         if let Some(seal) = self.seals[0].filter(matches) {
             (self.run.line, self.run.met_earlier) = (seal.line, seal.met);
+            self.run.current_line = seal.current_line;
             if seal.line != 0 && rules.makes(Mistake::SealGivingStanding) {
                 self.run.standing = Standing::Current;
             }
@@ -470,6 +476,12 @@ impl World {
                 rivalry.shuns_frozen &= !one(me);
             }
         }
+        if rules.reports_unsynced && fault == Fault::PowerCut && me + 1 == rules.size() {
+            for Member { rivalry, .. } in &mut self.members {
+                rivalry.knows_copy &= !one(me);
+                rivalry.shuns_frozen &= !one(me);
+            }
+        }
         if rules.makes(Mistake::NotLoggingFirstRun) && fault == Fault::PowerCut {
             let is_first = |it: &&mut Member| it.frozen.is_some_and(|(number, _)| number == 0);
             for Member { rivalry, .. } in self.members.iter_mut().filter(is_first) {
@@ -497,6 +509,7 @@ impl World {
             Fault::Expose => return member.stand(Standing::Old),
             Fault::Vouch => {
                 member.run.is_vouched = true;
+                member.seals[1].iter_mut().for_each(|seal| seal.current_line = 0);
                 // With a record, the claims of a seal that has lapsed still count.
                 if !rules.has_record && !rules.makes(Mistake::VouchingBeforeLapse) {
                     member.seals[1].iter_mut().for_each(|seal| seal.line = 0);
@@ -522,6 +535,13 @@ impl World {
     }
 
     fn report(&mut self, from: usize, to: usize, rules: &Rules) {
+        if rules.reports_unsynced {
+            // A report shows its own run, and says which others are superseded.
+            self.members[from].meet(to, false);
+            for Member { rivalry, .. } in &mut self.members {
+                rivalry.shuns_frozen |= one_if(to, rivalry.shuns_frozen & one(from) != 0);
+            }
+        }
         let (reporter, asker) = (self.members[from], self.members[to]);
         let is_current = reporter.run.standing == Standing::Current;
         let has_caught_up = self.may_vote(from, rules)
@@ -551,6 +571,9 @@ impl World {
         if rules.has_seals {
             let excused = if rules.excuses_own_runs { asker.former_runs() } else { 0 };
             let met = reporter.met()[to] & !one(asker.number) & !excused;
+            let first = each(run.current_line).next().map_or(0, one);
+            let backs = attests(met, run.current_line, rules) && reporter.run.met[to] & first != 0;
+            run.backers |= one_if(from, backs && is_current);
             let attests = attests(met, run.line, rules);
             run.attesters |= one_if(from, attests);
             let first = each(run.line).next().map_or(0, one);
@@ -591,6 +614,7 @@ impl World {
         let run = &self.members[me].run;
         let mates = run.good & rules.mates(me);
         run.standing == Standing::Current
+            || run.standing == Standing::Unknown && rules.is_majority(run.backers | one(me))
             || match rules.mistake {
                 Some(Mistake::AlwaysNeedingRecord) => false,
                 Some(Mistake::IgnoringOtherGroups) => rules.is_majority(mates),
@@ -638,7 +662,13 @@ impl World {
                 let member = &mut self.members[me];
                 let hosted = member.seals[0].map_or(0, |it| it.hosted)
                     | one_if(number.into(), rules.has_verdicts);
-                member.seals[0] = Some(Seal { disk, hosted, line, met: member.met() });
+                let current_line = match run.standing {
+                    Standing::Current if rules.clears_by_seal => one(number),
+                    Standing::Unknown if run.current_line != 0 => run.current_line | one(number),
+                    _ => 0,
+                };
+                member.seals[0] =
+                    Some(Seal { disk, hosted, line, current_line, met: member.met() });
             }
         }
         let deniers = self.those(|it| it.run.has_denied);

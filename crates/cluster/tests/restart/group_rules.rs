@@ -85,5 +85,9 @@ pub(crate) struct Rules {
     pub(crate) has_verdicts: bool,
     /// Whether a line passes over the questions of runs that its disk has been through.
     pub(crate) excuses_own_runs: bool,
+    /// Whether a seal of a run that was current clears a member, once f_d mates attest it firsthand.
+    pub(crate) clears_by_seal: bool,
+    /// Whether the last member reports before it has synced which runs are superseded, as one with a stalled disk might.
+    pub(crate) reports_unsynced: bool,
     pub(crate) mistake: Option<Mistake>,
 }

@@ -26,6 +26,8 @@ const LOCAL: Rules = Rules {
     has_seals: false,
     has_verdicts: false,
     excuses_own_runs: false,
+    clears_by_seal: false,
+    reports_unsynced: false,
     mistake: None,
 };
 const MOVE: Rules = Rules { decision: Decision::Move, ..LOCAL };
@@ -164,6 +166,21 @@ fn a_first_run_that_thaws_is_superseded_only_if_its_reporters_had_synced_it() {
     explore(rules);
     let mistake = Mistake::NotLoggingFirstRun;
     catch(Rules { mistake: Some(mistake), ..rules }, mistake, KEEPS_ALL);
+}
+
+/// A member runs on another host and returns, while the mate that attests its seal is frozen.
+#[test]
+fn a_fresh_seal_and_a_current_mate_do_not_stand_in_for_the_keepers() {
+    let (faults, victims) = (&[Fault::ChangeHost, Fault::Freeze, Fault::Thaw], &[0, 2, 0, 2]);
+    let rules = Rules { faults, victims, has_verdicts: true, ..THERE_AND_BACK };
+    explore(rules);
+    catch(Rules { clears_by_seal: true, ..rules }, "Clearing by the seal", KEEPS_LISTED);
+}
+
+/// The reporter loses power, and hears the third member before that has met the copy.
+#[test]
+fn not_even_one_mate_may_report_before_its_sync() {
+    catch(Rules { reports_unsynced: true, ..FROZEN }, "Reporting unsynced", KEEPS_ALL);
 }
 
 #[test]

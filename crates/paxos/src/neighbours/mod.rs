@@ -13,11 +13,12 @@ mod stale;
 mod standing;
 mod statement;
 mod superseded;
+mod twins;
 mod zone;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use edgeward_topology::NodeId;
+use edgeward_topology::{HostId, NodeId};
 use serde::{Deserialize, Serialize};
 
 use self::predecessors::Predecessors;
@@ -46,6 +47,7 @@ pub struct Neighbours {
     asked: BTreeMap<NodeId, Heard>,
     /// Those of them that it always asks.
     near: BTreeSet<NodeId>,
+    twins: twins::Twins,
     /// Whether `asked` is the whole cluster.
     asks_everybody: bool,
     /// What each disk that has reported said of itself, in each of its runs. The latest is last.
@@ -116,6 +118,7 @@ impl Neighbours {
             may_be_old: false,
             asked,
             near,
+            twins: twins::Twins::default(),
             asks_everybody: false,
             reporters,
             predecessors: Predecessors::default(),
@@ -222,6 +225,11 @@ impl Neighbours {
         self.ask(node);
     }
 
+    /// Names the hosts of its zone's nodes, itself among them, if groups there keep to separate hosts.
+    pub fn set_hosts(&mut self, hosts: impl Iterator<Item = (NodeId, HostId)>) {
+        self.twins = twins::Twins::new(hosts);
+    }
+
     /// These are all the nodes that there are. Once they have reported it is sound, whatever its zone says.
     pub fn ask_everybody(&mut self, nodes: impl Iterator<Item = NodeId>) {
         self.asks_everybody = true;
@@ -269,8 +277,9 @@ impl Neighbours {
         // A run that has been sound everywhere has forgotten nothing, whatever it comes to lack.
         let was_sound = !statement.testimony.is_behind && statement.testimony.gaps.is_empty();
         statement.testimony.proven.append(&mut proven);
-        statement.testimony.gaps.keep_better(gaps, |node| node == self.me.node);
-        statement.testimony.current.keep_better(current, |node| node == self.me.node);
+        let (me, narrow) = (self.me.node, |it| self.twins.narrow(it, from.node, self.me.node));
+        statement.testimony.gaps.keep_better(narrow(gaps), |node| node == me);
+        statement.testimony.current.keep_better(narrow(current), |node| node == me);
         statement.testimony.is_behind = is_behind && !was_sound;
         statement.testimony.sealed = sealed;
         statement.testimony.era = statement.testimony.era.max(era);
@@ -315,19 +324,7 @@ impl Neighbours {
     /// Works out where the reports so far make it sound. The owner must have named every node that
     /// the reporters know of, as far as [`Self::expect`] and [`Self::ask_everybody`] call for them.
     pub fn take_stock(&mut self) {
-        let mut gaps = std::mem::take(&mut self.gaps);
-        let is_costly = |node| self.near.contains(&node) && self.has_reported(node);
-        gaps.keep_better(self.zone().gaps(), is_costly);
-        let mut current = self.current_by_zone.clone();
-        let by_zone = || self.zone().gaps_by(self.clearance().word());
-        current.iter_mut().for_each(|it| it.keep_better(by_zone(), is_costly));
-        if self.asks_everybody {
-            let silent = self.zone().silent();
-            let by_all = Gaps::of(self.freshness().stale(&silent).into_iter().chain(silent));
-            gaps.keep_better(by_all.clone(), is_costly);
-            self.gaps_by_all.keep_better(by_all, |_| false);
-        }
-        (self.gaps, self.current_by_zone) = (gaps, current);
+        (self.gaps, self.current_by_zone, self.gaps_by_all) = self.zone().stock();
     }
 
     /// Where it is sound, in the partitions that [say so too](crate::Acceptor::may_vouch).

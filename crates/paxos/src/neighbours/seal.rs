@@ -78,6 +78,8 @@ struct Attestation {
 pub struct Succession {
     legacy: Legacy,
     attestations: BTreeMap<NodeId, Attestation>,
+    /// The run of each neighbour that this run has last seen alive, unless it has reported to another since.
+    unrivalled: BTreeMap<NodeId, u32>,
     unsynced: Option<(Gaps, u64)>,
     /// When the line was last known to be the only one that runs, by the host's clock. It follows the legacy.
     stamp_ms: Option<u64>,
@@ -184,8 +186,9 @@ impl Succession {
         }
     }
 
-    /// What goes with each report to `node`.
-    pub fn sightings_of(&self, node: NodeId) -> Vec<Sighting> {
+    /// This `run` of `node` is being sent a report. Returns what goes with that.
+    pub fn on_report(&mut self, node: NodeId, run: u32) -> Vec<Sighting> {
+        self.unrivalled.retain(|of, alive| *of != node || *alive == run);
         self.legacy.sightings.get(&node).cloned().unwrap_or_default()
     }
 
@@ -217,7 +220,17 @@ impl Succession {
     }
 
     /// This run of a neighbour has answered this one, and no later run of it is known.
+    ///
+    /// If it was seen alive before, a question from another run in between was late, and got no report. Whatever that
+    /// run may have done unanswered, this one goes on without it, so its successor can miss nothing more.
     pub(super) fn on_alive(&mut self, node: NodeId, run: u32) {
+        if self.unrivalled.insert(node, run) == Some(run)
+            && let Some(sightings) = self.legacy.sightings.get_mut(&node)
+        {
+            while sightings.pop_if(|it| it.seen == Seen::Asking).is_some() {
+                self.has_changed = true;
+            }
+        }
         self.see(node, Sighting { run, seen: Seen::Alive });
     }
 
@@ -343,7 +356,7 @@ mod tests {
             }
             assert!(it.line().count() <= RUNS_KEPT + FUTILE_RUNS_KEPT);
         }
-        let said = Vec::from_iter(mate.sightings_of(me).iter().map(|it| (it.run, it.seen)));
+        let said = Vec::from_iter(mate.on_report(me, count + 2).iter().map(|it| (it.run, it.seen)));
         is_covered(it, 3, &[&said])
     }
 
@@ -374,6 +387,22 @@ mod tests {
             assert!(!found_at(stamp_ms, host_ms, false).1);
             assert_eq!(found_at(stamp_ms, host_ms, true), (false, true));
         }
+    }
+
+    #[test]
+    fn a_question_spoils_a_seal_unless_it_got_no_report_and_the_sealed_run_outlived_it() {
+        let attests = |is_reported: bool, is_outlived: bool| {
+            let (me, mut mate) = (NodeId(0), Succession::new(0, None));
+            mate.on_alive(me, 1);
+            mate.on_asked(me, 8);
+            is_reported.then(|| mate.on_report(me, 8));
+            is_outlived.then(|| mate.on_alive(me, 1));
+            mate.on_asked(me, 2);
+            let said = Vec::from_iter(mate.on_report(me, 2).iter().map(|it| (it.run, it.seen)));
+            is_covered(second_run(7), 3, &[&said])
+        };
+        assert!(attests(false, true));
+        assert!(!attests(true, true) && !attests(false, false) && !attests(true, false));
     }
 
     #[test]

@@ -150,9 +150,7 @@ impl Clearance<'_> {
     /// A quorum that had this node had f_d of its mates, and a majority of f_z other groups.
     fn is_backed<'a>(self, of: &Configuration, said: impl Fn(Member) -> &'a [Statement]) -> bool {
         let is_current = |group: &[Member]| {
-            let spares = |it: &Statement| {
-                !group.iter().any(|member| self.word()(&it.testimony).contains(member.node))
-            };
+            let spares = |it: &Statement| self.word()(&it.testimony).spare_all(group);
             is_majority(group, |disk| said(disk).iter().any(spares))
         };
         of.mates_of(self.heard.me).is_none_or(|own| {

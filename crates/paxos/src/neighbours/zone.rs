@@ -14,6 +14,25 @@ pub(super) struct Zone<'a> {
 }
 
 impl Zone<'_> {
+    /// The best that it now knows of where it is sound, where it is current, and where it is sound by the word of all.
+    pub(super) fn stock(self) -> (Gaps, Option<Gaps>, Gaps) {
+        let heard = self.heard;
+        let (mut gaps, mut current, mut gaps_by_all) =
+            (heard.gaps.clone(), heard.current_by_zone.clone(), heard.gaps_by_all.clone());
+        let is_costly = |node| heard.near.contains(&node) && heard.has_reported(node);
+        let is_twin = |node| heard.twins.are(heard.me.node, node);
+        let improve = |it: &mut Gaps, other| it.keep_cheaper(other, is_costly, is_twin);
+        improve(&mut gaps, self.gaps());
+        current.iter_mut().for_each(|it| improve(it, self.gaps_by(heard.clearance().word())));
+        if heard.asks_everybody {
+            let silent = self.silent();
+            let by_all = Gaps::of(heard.freshness().stale(&silent).into_iter().chain(silent));
+            improve(&mut gaps, by_all.clone());
+            gaps_by_all.keep_better(by_all, |_| false);
+        }
+        (gaps, current, gaps_by_all)
+    }
+
     /// The nodes that have not reported, or not shown that they are alive.
     pub(super) fn silent(self) -> BTreeSet<NodeId> {
         self.heard.unheard().chain(self.heard.outdated()).chain(self.changed()).collect()

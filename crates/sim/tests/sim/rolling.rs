@@ -1,8 +1,8 @@
 //! A rolling restart fails no request and needs no election, on a clock that no busy machine slows.
 
-use edgeward_node::{Failure, Phase};
-use edgeward_sim::{Cluster, Harm, Plan, Rare, Violation};
-use edgeward_topology::{NodeId, Tolerance};
+use edgeward_node::{Failure, Level, Phase};
+use edgeward_sim::{Cluster, Harm, Nodes, Plan, Rare, Violation};
+use edgeward_topology::{NodeId, Tolerance, ZoneId};
 
 const PARTITIONS: usize = 24;
 
@@ -156,4 +156,43 @@ fn a_zones_return_leaves_only_a_stalled_node_refusing() {
         Ok(cluster)
     };
     write_while_a_bystander_stalls(story).unwrap();
+}
+
+#[test]
+fn hosts_with_two_nodes_restart_in_turn_beside_a_dark_zone() -> Result<(), Violation> {
+    roll_beside_a_dark_zone(Level::NEWEST)
+}
+
+#[test]
+#[should_panic(expected = "is held up")]
+fn open_bug_so_they_do_before_finalize() {
+    roll_beside_a_dark_zone(Level::FOURTH).unwrap();
+}
+
+fn roll_beside_a_dark_zone(level: Level) -> Result<(), Violation> {
+    let mut plan = Plan::calm([3, 3, 2], &[Tolerance::REGIONAL; 6]);
+    plan.settings.limits.level = level;
+    let mut cluster = Cluster::start(plan)?;
+    let hosts = [0, 2, 4].map(|it| Nodes::from_iter([NodeId(it), NodeId(it + 1)]));
+    cluster.name_hosts_by_site()?;
+    (0..6).try_for_each(|partition| cluster.put(partition))?;
+    cluster.settle()?;
+    cluster.inflict(Harm::PowerCut.on(cluster.zone(ZoneId(2))));
+    cluster.wait(10_000)?;
+    for host in hosts.repeat(2) {
+        cluster.inflict_for(Harm::PowerCut.on(host), 1000);
+        cluster.wait(10_000)?;
+        for node in host.iter() {
+            assert_eq!(
+                cluster.node(node).expect("it runs").status().stats.at_risk.behind,
+                0,
+                "{node} is held up"
+            );
+        }
+    }
+    for partition in 0..6 {
+        cluster.try_put(NodeId(0), partition)?.expect("two zones are whole");
+    }
+    cluster.heal();
+    cluster.finish()
 }

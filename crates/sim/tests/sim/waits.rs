@@ -59,6 +59,15 @@ mod known_issues {
     }
 
     #[test]
+    #[should_panic(expected = "it had no quorum")]
+    fn a_host_that_reboots_serves_beside_a_mate_whose_disk_has_stalled() {
+        let mut cluster = start();
+        cluster.inflict(Harm::StalledLog.on(C));
+        cluster.inflict_for(Harm::PowerCut.on(B), 1000);
+        check_serves_without(cluster, Cluster::heal);
+    }
+
+    #[test]
     #[should_panic(expected = "it is still old")]
     fn an_old_disk_heals_in_a_zone_that_allows_partitions_of_one_member() {
         let mut cluster = start();
