@@ -52,8 +52,8 @@ pub(super) struct Subscriptions {
 #[derive(Default)]
 struct Table {
     by_key: HashMap<Key, Arc<Subscription>>,
-    /// Those that have a step under way, by its tag.
-    stepping: Slab<Arc<Subscription>>,
+    /// Those that have a step under way, by its tag, and when that began.
+    stepping: Slab<(Arc<Subscription>, Date)>,
     /// What those of `by_key` keep.
     bytes: usize,
     sink: Option<ReplySink>,
@@ -88,7 +88,8 @@ struct State {
 #[derive(Clone)]
 pub(super) struct Encoded {
     pub(super) bytes: Bytes,
-    /// When it arrived, or was erased if that is earlier. For a newer token only the leader can tell.
+    /// When it was erased, or else when its step began, since an answer can be taken however late. For a newer
+    /// token only the leader can tell.
     stood: Date,
 }
 
@@ -184,7 +185,7 @@ impl Subscriptions {
 
     fn step(self: &Arc<Self>, subscription: &Arc<Subscription>, client: Client, request: Request) {
         let mut table = self.table();
-        let tag = table.stepping.insert(subscription.clone()) as u64;
+        let tag = table.stepping.insert((subscription.clone(), date_now(&self.handle))) as u64;
         let sink = table.sink.get_or_insert_with(|| {
             let (sink, answers) = mpsc::unbounded_channel();
             tokio::spawn(take_answers(Arc::downgrade(self), answers));
@@ -195,16 +196,16 @@ impl Subscriptions {
 
     fn on_answer(&self, tag: u64, response: Response) {
         let Response { leader, successor, result } = response;
+        let (subscription, began) = self.table().stepping.remove(tag as usize);
         let told = match result {
             Ok(Answer::Changes(mut told)) => {
-                let stood = told.take_erasure().unwrap_or_else(|| date_now(&self.handle));
+                let stood = told.take_erasure().unwrap_or(began);
                 let changes = told.changes.into_iter().map(|it| encode(it, stood));
                 Ok((Vec::from_iter(changes), told.through))
             }
             result => Err(Box::new(Response { leader, successor, result })),
         };
         let (mut table, now_us) = (self.table(), now_us());
-        let subscription = table.stepping.remove(tag as usize);
         let mut state = subscription.state();
         let is_full = table.bytes > self.most_bytes;
         table.bytes -= state.recent.bytes();
@@ -392,6 +393,19 @@ mod tests {
             bench.answer(7, fails_again);
             assert!(late.iter_mut().all(|it| bench.told(it, 7, false) == told));
         }
+    }
+
+    #[tokio::test]
+    async fn a_change_is_as_old_as_its_step_however_late_the_answer_is_taken() {
+        let mut bench = Bench::new(1 << 20);
+        let mut seat = bench.0.join(&step(7), Arrival::default()).unwrap().0;
+        bench.1.publish_time(1_000_000, now_us());
+        assert_eq!(bench.told(&mut seat, 7, false), "nothing");
+        bench.1.publish_time(9_000_000, now_us());
+        bench.answer(7, false);
+        let token = |issued_ms| Arrival::now(&bench.0.handle).with_token(issued_ms);
+        let is_served = |issued_ms| bench.0.join(&step(7), token(issued_ms)).is_some();
+        assert_eq!([1_000_000, 5_000_000].map(is_served), [true, false]);
     }
 
     #[tokio::test]
