@@ -196,6 +196,7 @@ Older entries use older words. [The usual names](usual-names.md) lists what each
 
 - [Checking the protocol](checking-paxos.md): what models, walks and planted mistakes found.
 - [Checking creation and cancellation](checking-creation.md): one module for the rule, and a model that calls it.
+- [Two waits of a restart that looked needless](waits-that-stay.md): the model found a loss in each way of ending them.
 - [The seal](seal.md): how a restart does without a dead mate, and why files are no longer judged by their inodes.
 - [Checking the record and the seal](checking-restarts.md): why marks have keepers and no partition, and nine rules that looked harmless.
 - [A superseded run never counts again](superseded-runs.md): a node that thaws after its copy has run, and what else the models leave out.

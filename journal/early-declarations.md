@@ -35,6 +35,18 @@ A racing move can no longer overtake a far one during its snapshot. It waits, an
 | another hop is declared over the early one | 8,146 | the votes serve that one |
 | a voter's disk goes back while its vote is held, with an election | 1,781 | it votes unreported |
 
+### Without it
+
+We tried to end that price by going back to the old order, in the simulator. The new zone loses power at each of 13 moments of a move, 10 ms apart. The figure is the first moment from which the partition then refuses.
+
+| | the leader lives | it dies 150 ms later |
+|---|--:|--:|
+| declared early, counted from the request in the new zone | 50 ms | 0 |
+| declared after the snapshot, counted from the request at the leader, 20 ms later | 30 ms | 30 ms |
+
+So the early order costs nothing unless the leader dies too, and then about one round trip more of each far move. From then on the partition needs the new zone in either order, as it is about to anyway.
+The old order only shortens that window, and makes each far move a quarter slower, so it was not taken.
+
 ## The tail
 
 The guess was wrong: the hints were right. A past member's tombstone is as new as what the registrars were told, or newer, and is marked as not fresh. It hid their fresh hint, at the asker and at a registrar that had been a member.

@@ -352,6 +352,7 @@ Calls that did not end, and watches that stopped.
 - [A match was born on a node that lacked a new feed](a-match-born-without-its-feed.md), and the group missed its first write.
 - [Nodes of one host spoiled each other's word](twins-that-spoiled-each-others-word.md), so a dark zone held up a roll.
 - [A node's subscription gave an erased value to a newer token](an-answer-dated-when-it-was-taken.md) after a pause.
+- [A visitor waits a second for a node that died long ago](a-stranger-that-had-died.md). Open: its fix gained nothing.
 - [Errors did not say what was awaited](errors-that-named-no-wait.md).
 - [Two bursts were taken for excess load](two-bursts.md), and a test that needs its cores.
 - [A short burst was taken for excess load](short-bursts.md): its half second was counted in whole periods.

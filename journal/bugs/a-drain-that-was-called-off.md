@@ -15,3 +15,10 @@ An added node's first disk is no loss. The stored number stays as it was, and is
 A run that an operator vouched for on another host during the drain used to be caught by the blank keepers if the volume then went back to its former host. Now only a neighbour's watermark shows it, as when no keeper has changed and none heard that run.
 
 **Tests.** `keepers::a_drain_that_is_called_off_makes_no_sealed_disk_old` in the simulator, and `marks::an_added_nodes_first_disk_is_no_loss`.
+
+## Other changes meanwhile
+
+"At most twice" was judged by the catalog's versions, so one `keyspace create` or revocation during the drain made the disk old again. From level 5 the catalog notes the two layout versions before its own, and the rule counts layouts.
+The rule itself is as it was. The test is `keepers::changes_of_the_catalog_that_keep_its_layout…`, which also has a disk that went back, and two drains.
+
+The case of a reboot is open, and nothing was built for it. The counterfoil on the host's disk can go back with the volume, so it cannot take the seal's place here.

@@ -12,3 +12,7 @@ A flag on disk would have needed a level. Judging every fork again would drop tr
 **Tests.** `a_kill_leaves_no_fork_of_a_partition_that_was_only_deleted`. Every seed and story now fails if it ends with a fork that had no cause.
 
 **Cost.** A node that is killed before its verdict, and then started with `bf22d2d2`, drops that copy unjudged.
+
+## A tombstone that stayed
+
+In seeds 677000313 and 677000431 a node never forgot a finished match. Both still fail on `bf22d2d2`, where a debugger showed this cause: the node made a fork for now as it heard of the end, and restarted. A tombstone with a log is never forgotten.

@@ -21,5 +21,8 @@ With 300,000 keys those came after 4.1 s.
 
 **Cost.** Writes queue behind the steps. In one run each, the slowest put during that expiry took 251 ms, against 111 ms before.
 
-**What is left.** By those rates, about half a million keys outlast a scan's 5 s. Its error then speaks wrongly of a missing leader.
+**What is left.** By those rates, about half a million keys outlast a scan's 5 s.
 Keys that nobody read went on expiring at 256 a commit, so their watchers heard late. The timer has since come to add the same steps, and a third story shows that.
+
+**An attempt that failed.** Twice as many steps for each commit, 254, gained nothing. With 600,000 keys and nine nodes on four shared cores, a scan came after 7.4 s, against 6.7 and 9.7 s without.
+That is about 300 steps a second, where the limit allows thousands, so the cost of applying them sets the pace. Only an expiry that drops whole leaves unread would end the wait, and watchers and feeds are owed each key. The error no longer speaks of a missing leader.

@@ -10,3 +10,8 @@
 A third, 300013697, later failed as the second did: n7's pages were still there 10 s after the balancer had moved the partition. It is not traced.
 
 **Tests.** The expected failures in `seeds::known_issues`.
+
+## The first, again
+
+Its seed has shifted. Once the late question had been mended, we played it as a story: a node of eight loses power, the other seven are killed or stop, and one is killed again 5 to 120 ms after they have started, with one, two or three zones.
+All 30 variants had every leader within 25 s. We did not run them on the older code, so nothing shows that the cause is gone.

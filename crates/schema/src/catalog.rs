@@ -37,6 +37,8 @@ const NEVER_LEFT: &str = "never left";
 const EXPECTED: &str = "expected/";
 /// With a node's number after it, the extra which says that it had forks when its drain last heard it.
 const FORKED: &str = "forked/";
+/// From level 5, the extra which has the two layout versions before the present one, or bounds for them.
+const LAYOUTS: &str = "layouts/";
 /// With a keyspace's name after it, the extra which says until when its new partitions keep their changes.
 const KEEP_CHANGES: &str = "keep-changes/";
 /// With a keyspace's name after it, the extra which says that it is being dropped.
@@ -125,6 +127,23 @@ impl Catalog {
                 };
         self.version = old.version + step;
         self.layout_version = if is_laid_out_alike { old.layout_version } else { self.version };
+        if step > 1 {
+            // Any of the versions that it skips may have had another layout.
+            self.extras.remove(LAYOUTS);
+        } else if !is_laid_out_alike && self.level >= Level::FIFTH {
+            let earlier = [old.layout_version, old.earlier_layouts()[0]];
+            self.extras.insert(LAYOUTS.into(), encode(&earlier));
+        }
+    }
+
+    /// Whether the layout has changed at most twice since the catalog of this `version`.
+    pub fn is_layout_recent(&self, version: u64) -> bool {
+        self.earlier_layouts()[1] <= version
+    }
+
+    fn earlier_layouts(&self) -> [u64; 2] {
+        let noted = self.extras.get(LAYOUTS).and_then(|it| decode(it).ok());
+        noted.unwrap_or([1, 2].map(|it| self.layout_version.saturating_sub(it)))
     }
 
     /// Puts up a fence, or renews it, as part of the next version.

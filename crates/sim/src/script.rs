@@ -290,8 +290,9 @@ impl Cluster {
     pub fn set_state(&mut self, nodes: Nodes, state: NodeState) -> Result<(), Violation> {
         let topology = self.catalog.topology.with_state(&Vec::from_iter(nodes.iter()), state);
         let topology = topology.expect("only states have changed");
-        let layout_version = self.catalog.version + 1;
-        self.publish(Catalog { topology, layout_version, ..self.catalog.clone() })
+        let mut catalog = Catalog { topology, ..self.catalog.clone() };
+        catalog.succeed(&self.catalog, 1);
+        self.publish(catalog)
     }
 
     /// Tells the cluster which nodes share a machine, and does not wait for its groups to be mended.

@@ -352,7 +352,7 @@ impl Marks {
             self.run.unheard.add_draining(self.me.node, catalog);
         }
         let found = *self.run.found_catalog.get_or_insert(catalog.version);
-        self.run.is_layout_recent = catalog.layout_version <= found + 2;
+        self.run.is_layout_recent = catalog.is_layout_recent(found);
         self.rests_until = Default::default();
         self.keepers.retain(|keeper| nodes.contains(&keeper.node));
         self.run.unheard.on_catalog(catalog, &nodes);

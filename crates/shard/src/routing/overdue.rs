@@ -19,7 +19,12 @@ pub(super) fn why(
     }
     let (id, me, neighbours) = (pending.partition(), view.me(), partitions.neighbours());
     let own = partitions.table().get(id).map(|it| it.replica());
-    let unfinished = || Failure::Unavailable(format!("{} had not finished it in time", me.node));
+    let unfinished = || {
+        Failure::Unavailable(format!(
+            "{} had not finished it in time. If that lasts, see `edgeward status`",
+            me.node
+        ))
+    };
     if matches!(pending.operation(), Operation::Trade(_)) {
         return unfinished();
     }

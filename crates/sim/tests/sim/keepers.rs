@@ -346,6 +346,14 @@ fn a_node_whose_keepers_all_left_while_it_was_down_is_cleared_by_its_zone() -> R
 
 /// `A` has the partition alone, and is down while the zone of all its keepers is drained and undrained so many `times`.
 fn return_after_drains_are_called_off(times: usize, goes_back: bool) -> Result<Cluster, Violation> {
+    return_after_drains_amid(|_| Ok(()), times, goes_back)
+}
+
+fn return_after_drains_amid(
+    change: fn(&mut Cluster) -> Result<(), Violation>,
+    times: usize,
+    goes_back: bool,
+) -> Result<Cluster, Violation> {
     let mut plan = Plan::calm([2, 3, 1], &[Tolerance { f_d: 0, f_z: 0 }]);
     plan.settings.placement.follow = false;
     let mut cluster = Cluster::start(plan)?;
@@ -357,6 +365,7 @@ fn return_after_drains_are_called_off(times: usize, goes_back: bool) -> Result<C
     cluster.wait(3000)?;
     cluster.inflict(Harm::Kill.on(A));
     for state in [NodeState::Draining, NodeState::Active].repeat(times) {
+        change(&mut cluster)?;
         cluster.set_state(cluster.zone(ZoneId(1)), state)?;
         cluster.wait(2000)?;
     }
@@ -374,6 +383,17 @@ fn a_drain_that_is_called_off_makes_no_sealed_disk_old() -> Result<(), Violation
     assert_eq!(cluster.old_disks_found(), 0);
     assert!(cluster.try_put(A, 0)?.is_ok());
     cluster.finish()
+}
+
+#[test]
+fn changes_of_the_catalog_that_keep_its_layout_make_no_difference_to_that() -> Result<(), Violation>
+{
+    let change = |it: &mut Cluster| it.add_keyspace(Tolerance::LOCAL);
+    for (times, goes_back, serves) in [(1, false, true), (1, true, false), (2, false, false)] {
+        let answer = return_after_drains_amid(change, times, goes_back)?.try_put(A, 0)?;
+        assert_eq!(answer.is_ok(), serves, "{times} drains: {answer:?}");
+    }
+    Ok(())
 }
 
 #[test]
