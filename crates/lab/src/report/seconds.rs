@@ -34,6 +34,7 @@ pub(super) fn to_json(summary: &Summary) -> Value {
             ("bystander_p99_ms", bystander_p99_ms(at)),
             ("failed_requests_elsewhere", count(Count::FailedElsewhere, 1.0)),
             ("unrepaired", count(Count::Unrepaired, 1.0)),
+            ("short_of_replicas", count(Count::ShortOfReplicas, 1.0)),
             ("elections", count(Count::Elections, 1.0)),
             ("handoffs", count(Count::Takeovers, 1.0)),
             ("snapshot_mb", count(Count::SnapshotBytes, 1e6)),

@@ -2,7 +2,8 @@
 //!
 //! **All of them together may add only a few milliseconds to its syncs.** The node learns how long a record usually
 //! waits for its sync. In each period it scales its grant by how far the wait was from that and the allowance, so the
-//! grant settles at what the disk has to spare. Every frame's header tells the grant. No urgency enlarges it.
+//! grant settles at what the disk has to spare. Every frame's header tells the grant. Only for
+//! lost copies is it stretched, since a second lost disk costs more than slow writes do.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -26,6 +27,11 @@ const REMEMBERED: u32 = 256;
 const LAPSES_AFTER: Duration = ms(2500);
 /// One that has let the time for so many bytes pass has finished, and leaves the floor to the others.
 const UNUSED_BYTES: f32 = (512 << 10) as f32;
+
+/// What a grant allows for copies that a lost disk took. The floor is then as high as an untried grant.
+pub(super) fn for_lost_copies(grant: u32) -> u32 {
+    grant.saturating_mul(UNTRIED / FLOOR).min(UNTRIED).max(grant)
+}
 
 #[derive(Default)]
 pub(crate) struct Grant {

@@ -117,6 +117,11 @@ impl Allowance {
         (storm < Storm::Breaking || !is_outage_new).then(|| routine_limit.piece_spacing().min(most))
     }
 
+    /// Whether refills may be those of a zone that is dark, or has lately returned.
+    pub(crate) fn is_for_outage(&self) -> bool {
+        self.pressure.is_outage
+    }
+
     /// Whether long syncs are the disk's own doing. As an outage begins they are its elections', which calls would slow.
     pub(crate) fn may_blame_disk(&self) -> bool {
         !self.pressure.is_outage_new

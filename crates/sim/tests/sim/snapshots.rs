@@ -293,7 +293,7 @@ fn a_move_to_a_member_that_is_catching_up_does_not_wait_for_its_other_snapshots(
 }
 
 #[test]
-fn a_slow_receiver_paces_even_an_urgent_repair_and_does_not_stop_it() -> Result<(), Violation> {
+fn a_slow_receiver_paces_the_repair_of_a_silent_member_only_for_a_while() -> Result<(), Violation> {
     let mut plan = Plan::calm([1, 4, 1], &[Tolerance::LOCAL]);
     (plan.settings.cache_bytes, plan.settings.placement.follow) = (0, false);
     plan.settings.placement.repair_after = Duration::from_secs(3);
@@ -311,8 +311,6 @@ fn a_slow_receiver_paces_even_an_urgent_repair_and_does_not_stop_it() -> Result<
     cluster.wait(2900)?;
     assert!((2..=7).contains(&sent_mb(&cluster)), "{} MB", sent_mb(&cluster));
     cluster.wait(2100)?;
-    assert!((9..=12).contains(&sent_mb(&cluster)), "{} MB", sent_mb(&cluster));
-    cluster.wait(5000)?;
     assert!(sent_mb(&cluster) >= 19, "{} of 20 MB", sent_mb(&cluster));
     cluster.heal();
     cluster.finish()
@@ -320,7 +318,7 @@ fn a_slow_receiver_paces_even_an_urgent_repair_and_does_not_stop_it() -> Result<
 
 /// A repair that takes long replaces the lost disk with an empty member, and the snapshot follows.
 #[test]
-fn a_slow_receiver_still_gets_a_refill_that_outlasts_its_handoff() -> Result<(), Violation> {
+fn a_slow_receiver_does_not_pace_a_refill_that_outlasts_its_handoff() -> Result<(), Violation> {
     let mut cluster = three_nodes(1, 5 << 20)?;
     cluster.put(0)?;
     cluster.move_to(0, NODES[0])?;
@@ -337,7 +335,7 @@ fn a_slow_receiver_still_gets_a_refill_that_outlasts_its_handoff() -> Result<(),
     let before = snapshot_bytes(&cluster);
     cluster.wait(3000)?;
     let sent = (snapshot_bytes(&cluster) - before) >> 20;
-    assert!(sent >= 5, "{sent} MiB of the 6 that any receiver grants");
+    assert!(sent >= 11, "{sent} MiB of the 15 that the sender's bandwidth allows");
     cluster.heal();
     cluster.finish()
 }
