@@ -166,7 +166,13 @@ async fn one_large_write_closes_the_connection_of_none_of_its_watchers() {
     for _ in 0..420 {
         watchers.push(open(connect(&server).await, &server.token, step(0, 2)).await);
     }
-    let take = async |mut stream| pushed(&read(&mut stream, 1).await.expect("it is open")[0]);
-    let told = futures_util::future::join_all(watchers.into_iter().map(take)).await;
-    assert!(told.iter().all(|it| matches!(it, Ok((1, _)) | Err(Reason::Overloaded))), "{told:?}");
+    // A step that has waited too long for room ends with no change, and its watcher takes another.
+    let take =
+        async |mut stream| match read(&mut stream, 1).await.expect("it is open").remove(0).response
+        {
+            Some(Response::Watch(it)) => assert_eq!(it.through, it.changes.len() as u64),
+            Some(Response::Error(it)) => assert_eq!(it.fate(), edgeward_api::Fate::Retry),
+            other => panic!("{other:?}"),
+        };
+    futures_util::future::join_all(watchers.into_iter().map(take)).await;
 }
