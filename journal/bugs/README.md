@@ -47,6 +47,7 @@ How each bug showed, what caused it, the fix, its test and its cost. [The design
 - [A seal lagged behind a paid debt](a-seal-that-lagged.md)
 - [Errors that were taken for damage](errors-taken-for-damage.md): a full disk or a failed read cost a whole zone its disks.
 - [One bad byte](one-bad-byte.md): damage now costs one replica, and a disk is kept while a group needs it.
+- [A sliced head was installed under an earlier slot](one-state-installed-as-another.md)
 - [An engine with a damaged table stopped saving](an-engine-that-stopped-saving.md)
 - [One bad row cost a disk that was needed](rows-stored-twice.md): rows are stored twice.
 - [A bad sector ended every run](unreadable-sectors.md), and a short read passed for damage.

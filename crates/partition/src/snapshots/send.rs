@@ -17,7 +17,7 @@ use edgeward_schema::{Lane, SnapshotStep};
 use edgeward_store::PageId;
 use edgeward_topology::NodeId;
 
-use super::slices::Slices;
+use super::slices::Head;
 use super::timing::{CHECK_EVERY, OVERHEAD_BYTES, SENDER_GIVES_UP, pages_to_read};
 use crate::effect::{Effect, Haste, Line, Rank};
 use crate::env::Env;
@@ -68,10 +68,10 @@ struct Offer {
     size: usize,
     /// The last slot that it includes.
     through: Slot,
+    /// By which its snapshot is told from that of an earlier offer, which the outbox may still hold.
+    image: Bytes,
     /// `None` until the outbox releases it.
-    head: Option<Box<Snapshot>>,
-    /// Only of a head that is too large for its offer.
-    slices: Option<Slices>,
+    head: Option<Head>,
     /// Whether the head is to be sent, once the pages that go with it have been read.
     is_head_due: bool,
     /// Whether a first piece goes with it.
@@ -114,10 +114,13 @@ impl Sender {
 
     /// Sends a head that the outbox has released, with its pages if they are few.
     pub(crate) fn on_released(&mut self, to: Member, snapshot: Box<Snapshot>, env: &mut Env) {
-        if let Some(outgoing) = self.outgoing_to(to)
+        if let Some(outgoing) = self.outgoing_to(to).filter(|it| it.ballot == snapshot.ballot)
             && let Some(offer) = &mut outgoing.offer
+            && (offer.through, &offer.image) == (snapshot.chosen.through, &snapshot.image)
         {
-            (offer.head, offer.is_head_due) = (Some(snapshot), true);
+            let slices_heads = env.view().catalog().level.slices_heads();
+            let most_bytes = if slices_heads { env.limits().piece_bytes } else { usize::MAX };
+            (offer.head, offer.is_head_due) = (Some(Head::new(snapshot, most_bytes)), true);
             outgoing.send_head(env);
         }
     }
@@ -237,13 +240,12 @@ impl Sender {
                 turn.line.haste != Haste::Express || size <= (2 * turn.prepaid).max(OVERHEAD_BYTES);
             let brings_pages = is_covered && pages.len() <= env.limits().inline_pages;
             let piece = env.limits().piece_bytes;
-            let is_sliced = head.len() > piece && env.view().catalog().level.slices_heads();
             outgoing.offer = Some(Offer {
                 pages: pages.iter().copied().collect(),
                 size,
                 through: replica.acceptor().log().commit(),
+                image: head.clone(),
                 head: None,
-                slices: is_sliced.then(|| Slices::cut(head, piece)),
                 is_head_due: false,
                 brings_pages,
                 has_left: false,
@@ -457,10 +459,10 @@ impl Outgoing {
 impl Offer {
     /// The message that offers it, and its size. `None` while the pages that go with that are being read.
     fn first_step(&self, env: &mut Env) -> Option<(SnapshotStep, usize)> {
-        let mut snapshot = self.head.clone().expect("it is due only once it has been released");
-        if let Some(slices) = self.slices.as_ref().map(|it| it.order().to_vec()) {
+        let head = self.head.as_ref().expect("it is due only once it has been released");
+        let (snapshot, slices) = head.offered();
+        if let Some(slices) = slices {
             let bytes = size_of_val(&slices[..]);
-            snapshot.image = Bytes::new();
             return Some((SnapshotStep::Outline { snapshot, slices }, bytes));
         }
         let inline = if self.brings_pages { self.piece_pages(env.limits()) } else { 0 };
@@ -470,7 +472,7 @@ impl Offer {
     }
 
     fn slice(&self, id: Option<&PageId>) -> Option<&Bytes> {
-        self.slices.as_ref()?.get(id?)
+        self.head.as_ref()?.slice(id?)
     }
 
     fn piece_pages(&self, limits: &Limits) -> usize {

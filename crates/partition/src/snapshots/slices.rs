@@ -6,7 +6,16 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
+use edgeward_paxos::Snapshot;
 use edgeward_store::PageId;
+
+/// What a sender offers. **Its slot and its slices come from one snapshot,** so no receiver can join
+/// one state and install it as another.
+pub(super) struct Head {
+    snapshot: Box<Snapshot>,
+    /// Only if it is too large for its offer.
+    slices: Option<Slices>,
+}
 
 /// A head, or as much of it as has arrived.
 #[derive(Default)]
@@ -15,8 +24,28 @@ pub(super) struct Slices {
     present: BTreeMap<PageId, Bytes>,
 }
 
+impl Head {
+    /// It is sliced if it has more than `most_bytes`.
+    pub(super) fn new(snapshot: Box<Snapshot>, most_bytes: usize) -> Self {
+        let image = &snapshot.image;
+        let slices = (image.len() > most_bytes).then(|| Slices::cut(image, most_bytes));
+        Self { snapshot, slices }
+    }
+
+    /// The snapshot, and the names of the slices if those stand in for its image.
+    pub(super) fn offered(&self) -> (Box<Snapshot>, Option<Vec<PageId>>) {
+        let mut snapshot = self.snapshot.clone();
+        self.slices.as_ref().inspect(|_| snapshot.image = Bytes::new());
+        (snapshot, self.slices.as_ref().map(|it| it.order.clone()))
+    }
+
+    pub(super) fn slice(&self, id: &PageId) -> Option<&Bytes> {
+        self.slices.as_ref()?.get(id)
+    }
+}
+
 impl Slices {
-    pub(super) fn cut(head: &Bytes, bytes: usize) -> Self {
+    fn cut(head: &Bytes, bytes: usize) -> Self {
         let slices = head.chunks(bytes).map(|it| (PageId::of(it), head.slice_ref(it)));
         let slices = Vec::from_iter(slices);
         Self {
@@ -35,7 +64,7 @@ impl Slices {
         &self.order
     }
 
-    pub(super) fn get(&self, id: &PageId) -> Option<&Bytes> {
+    fn get(&self, id: &PageId) -> Option<&Bytes> {
         self.present.get(id)
     }
 

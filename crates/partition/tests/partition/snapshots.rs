@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use edgeward_partition::{Effect, Haste, Input, Item, Line, Partition, StoredRecord};
-use edgeward_paxos::{Ballot, Configuration, Floor, Message};
+use edgeward_paxos::{Ballot, Configuration, Floor, Message, Snapshot};
 use edgeward_schema::{PeerMessage, PreVote, Row, SnapshotStep, decode};
 use edgeward_store::{PageId, State};
 use edgeward_topology::NodeId;
@@ -406,6 +406,23 @@ fn a_large_head_is_sent_in_pieces_and_outlasts_their_loss() {
     }
     finish_flush(&mut group);
     assert_eq!(group.commit(2), group.commit(0));
+}
+
+/// The outbox holds a snapshot until a sync, and its offer may be replaced meanwhile.
+#[test]
+fn the_snapshot_of_an_earlier_offer_is_not_sent_with_the_slices_of_a_later() {
+    let mut group = behind_with_large_head(5);
+    let SnapshotStep::Outline { snapshot, .. } = turn(&mut group) else { panic!("no outline") };
+    let leader = &mut group.hosts[0];
+    let own = Snapshot { image: leader.disk.items[&Item::Head].clone(), ..*snapshot };
+    let mut others = [(); 3].map(|()| own.clone());
+    others[0].chosen.through.0 -= 1;
+    others[1].ballot = own.ballot.next_hop();
+    others[2].image = own.image.slice(1..);
+    for (snapshot, steps) in others.into_iter().map(|it| (it, 0)).chain([(own, 1)]) {
+        leader.handle(Input::SnapshotReleased(member(2), Box::new(snapshot)));
+        assert_eq!(take_steps(leader).len(), steps);
+    }
 }
 
 mod known_issues {
