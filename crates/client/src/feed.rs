@@ -98,10 +98,10 @@ impl Timers {
         Ok(self.0.take().await?.timers)
     }
 
-    /// As [`Feed::silent_nodes`].
+    /// As [`Feed::roll_call`].
     #[doc(hidden)]
-    pub fn silent_nodes(&self) -> BoxFuture<'static, Vec<u32>> {
-        self.0.silent_nodes()
+    pub fn roll_call(&self) -> impl Fn() -> BoxFuture<'static, Vec<(u32, Option<u32>)>> + use<> {
+        self.0.roll_call()
     }
 
     /// Gives back the timers that [`Self::next`] has yet to return. The others keep their leases.
@@ -193,19 +193,21 @@ impl Feed {
         join_all(self.nodes(&self.client.topology()).map(ask)).await.into_iter().collect()
     }
 
-    /// Those of its nodes that do not answer. It asks nothing until it is awaited.
+    /// What asks its nodes, and gives each with how many of its partitions wait, unless it does not answer.
     #[doc(hidden)]
-    pub fn silent_nodes(&self) -> BoxFuture<'static, Vec<u32>> {
-        let (client, request) = (self.client.clone(), self.request.clone());
-        let twin = Self { request, ..client.feed("", "").zones(self.zones.clone()) };
-        Box::pin(async move {
-            let nodes = Vec::from_iter(twin.nodes(&client.topology()));
-            let answers = join_all(Vec::from_iter(nodes.iter().map(|it| twin.probe(*it))));
-            let all = nodes.into_iter().zip(answers.await);
-            all.filter(|it| !it.1.as_ref().is_ok_and(|it| it.waiting_partitions.is_some()))
-                .map(|it| it.0)
-                .collect()
-        })
+    pub fn roll_call(&self) -> impl Fn() -> BoxFuture<'static, Vec<(u32, Option<u32>)>> + use<> {
+        let (client, request, zones) =
+            (self.client.clone(), self.request.clone(), self.zones.clone());
+        move || {
+            let (client, request) = (client.clone(), request.clone());
+            let twin = Self { request, ..client.feed("", "").zones(zones.clone()) };
+            Box::pin(async move {
+                let nodes = Vec::from_iter(twin.nodes(&client.topology()));
+                let answers = join_all(Vec::from_iter(nodes.iter().map(|it| twin.probe(*it))));
+                let all = nodes.into_iter().zip(answers.await);
+                all.map(|(node, it)| (node, it.ok().and_then(|it| it.waiting_partitions))).collect()
+            })
+        }
     }
 
     /// No change that the group has yet to acknowledge is older. After a move or an election it may say 10 s too much.

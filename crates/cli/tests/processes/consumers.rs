@@ -94,6 +94,8 @@ fn with_no_zone_named_a_dead_one_counts_only_if_something_may_wait_there() {
     }
     end("near", 0);
     end("regional", 0);
+    let said = run(&cluster, 1, "edgeward feed regional audit --zones z2 --until-idle 1s");
+    assert!(said.contains("other zones lead its partitions now"), "{said}");
     cluster.run("lost restore z2 --keyspace local --empty-if-missing --confirm z2");
     end("local", 0);
 }
@@ -111,6 +113,30 @@ fn a_worker_ends_as_idle_beside_silent_hosts_that_hold_nothing() {
     run(&cluster, 0, "edgeward timers local jobs --until-idle 1s");
     assert!(run(&cluster, 0, "edgeward feed local audit --until-idle 3s").contains("ada"));
     run(&cluster, 0, "edgeward feed local audit --zones z0 --until-idle 1s");
+}
+
+/// A consumer that has to wait for the zone may fail. Their starts are spread, so that it returns at each step of their ends.
+#[test]
+fn no_consumer_ends_as_idle_for_a_time_in_which_a_zone_was_away() {
+    const GROUPS: usize = 8;
+    let cluster = TestCluster::running(3, &["--no-follow"]);
+    (0..GROUPS).for_each(|it| drop(cluster.run(&format!("keyspace alter local --feed g{it}"))));
+    cluster.run("put local/ada gold 1 --site z2-s0");
+    let pids = cluster.zone("z2").into_iter().map(|it| format!(" {}", cluster.pid(it).unwrap()));
+    let pids = String::from_iter(pids);
+    let script = format!(
+        "trap 'kill -CONT {pids}' EXIT
+        kill -STOP {pids}
+        for group in $(seq 0 {}); do
+            (got=$(edgeward feed local g$group --until-idle 1s) && [[ $got != *ada* ]] && echo missed || true) &
+            sleep 1
+        done
+        kill -CONT {pids}
+        wait",
+        GROUPS - 1
+    );
+    let said = run(&cluster, 0, &script);
+    assert!(!said.contains("missed"), "{said}");
 }
 
 #[test]

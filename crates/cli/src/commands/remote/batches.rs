@@ -1,8 +1,11 @@
 //! Prints a feed's records or a queue's timers, until Ctrl-C or until none come.
+//!
+//! **A time without batches proves idleness only if every partition served throughout.** A partition that serves at its
+//! end may have just come back, so it counts only if the same nodes were silent at its start, and none has anything.
 
 use std::collections::BTreeSet;
 use std::io;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
 use edgeward_backup::{Admin, Pace, find_unserved};
@@ -10,30 +13,41 @@ use edgeward_client::api::topology::Zone;
 use edgeward_client::api::{Keyspace, json};
 use edgeward_client::{BoxFuture, Client, Error};
 use tokio::sync::oneshot;
+use tokio::time::sleep;
 
 use super::output::{Output, printable};
+
+/// A node that takes longer to answer may have been away.
+const PROMPT: Duration = Duration::from_secs(1);
+/// A busy consumer has its next batch by then, and so asks nobody.
+const BETWEEN_BATCHES: Duration = Duration::from_millis(200);
+/// Enough for an election, and for the lease of a batch that a returning node gave to an abandoned poll.
+const SETTLING: Duration = Duration::from_secs(12);
+
+/// Asks a consumer's nodes, and gives each with how many of its partitions wait, unless it does not answer.
+pub(super) type RollCall =
+    Box<dyn Fn() -> BoxFuture<'static, Vec<(u32, Option<u32>)>> + Send + Sync>;
 
 pub(super) struct Printer {
     client: Client,
     keyspace: String,
     /// If any were named, it may not get what others lead in place of a dead one.
     zones: Vec<String>,
-    silent_nodes: BoxFuture<'static, Vec<u32>>,
+    roll_call: RollCall,
     until_idle: Duration,
     ctrl_c: BoxFuture<'static, io::Result<()>>,
 }
 
 impl Printer {
-    /// `silent_nodes` is awaited only once nothing has come.
     pub(super) fn new(
         client: &Client,
         (keyspace, zones): (String, &[String]),
-        silent_nodes: BoxFuture<'static, Vec<u32>>,
+        roll_call: RollCall,
         until_idle: Option<Duration>,
     ) -> Self {
         let (client, until_idle) = (client.clone(), until_idle.unwrap_or(Duration::MAX));
         let ctrl_c = Box::pin(tokio::signal::ctrl_c());
-        Self { client, keyspace, zones: zones.into(), silent_nodes, until_idle, ctrl_c }
+        Self { client, keyspace, zones: zones.into(), roll_call, until_idle, ctrl_c }
     }
 
     /// Gives how many there were once all are printed, or `None` if the command should end.
@@ -42,12 +56,12 @@ impl Printer {
         next: impl Future<Output = Result<Vec<M>, Error>>,
     ) -> Result<Option<usize>> {
         let print = async {
-            let Ok(batch) = tokio::time::timeout(self.until_idle, next).await else {
-                // Only then does it mean that there is nothing.
-                self.client.until_served().await?;
-                let silent = self.silent_nodes.as_mut().await;
-                check_zones(&self.client, (&self.keyspace, &self.zones), &silent).await?;
-                return Ok(None);
+            let scope = (&self.keyspace[..], &self.zones[..]);
+            let idle = until_idle(&self.client, scope, &self.roll_call, self.until_idle);
+            let batch = tokio::select! {
+                biased;
+                batch = next => batch,
+                idle = idle => return idle.map(|()| None),
             };
             let lines = Vec::from_iter(batch?.iter().map(|it| format!("{}\n", json::to_json(it))));
             write(lines.concat()).await?;
@@ -57,6 +71,53 @@ impl Printer {
             printed = print => printed,
             _ = &mut self.ctrl_c => Ok(None),
         }
+    }
+}
+
+/// What a consumer's nodes said at one time.
+struct Roll {
+    silent: Vec<u32>,
+    /// Whether a node has something, or may have come back while it was asked.
+    is_restless: bool,
+}
+
+impl Roll {
+    async fn take(call: &RollCall) -> Self {
+        let (asked, answers) = (Instant::now(), call().await);
+        let silent = Vec::from_iter(answers.iter().filter(|it| it.1.is_none()).map(|it| it.0));
+        let was_slow = silent.is_empty() && asked.elapsed() > PROMPT;
+        Self { silent, is_restless: was_slow || answers.iter().any(|it| it.1 > Some(0)) }
+    }
+}
+
+/// Ends after a `period` in which a consumer would have got whatever there is.
+async fn until_idle(
+    client: &Client,
+    scope: (&str, &[String]),
+    call: &RollCall,
+    period: Duration,
+) -> Result<()> {
+    let first = async {
+        sleep(BETWEEN_BATCHES).await;
+        Roll::take(call).await
+    };
+    let ((), mut before) = tokio::join!(sleep(period), first);
+    let mut has_settled = false;
+    loop {
+        client.until_served().await?;
+        let mut after = Roll::take(call).await;
+        check_zones(client, scope, &after.silent).await?;
+        let mut is_steady = after.silent == before.silent;
+        if !after.silent.is_empty() {
+            after = Roll::take(call).await;
+            is_steady &= after.silent == before.silent;
+        }
+        // What still waits after that is another consumer's.
+        if is_steady && (has_settled || !(before.is_restless || after.is_restless)) {
+            return Ok(());
+        }
+        sleep(SETTLING).await;
+        (before, has_settled) = (after, true);
     }
 }
 
@@ -73,19 +134,26 @@ async fn check_zones(
     let Keyspace { zones: allowed, f_d, f_z, .. } = settings.unwrap_or_default();
     let admin = Admin::new(client.clone(), Pace::default(), |_, _| {}).in_a_hurry();
     let (given_up, topology) = (admin.given_up_zones(keyspace).await?, client.topology());
-    let zones = topology.zones.iter().filter(|it| has_failed(it, silent, f_d)).map(|it| &it.name);
-    let zones =
-        zones.filter(|it| (allowed.is_empty() || allowed.contains(it)) && !given_up.contains(it));
-    let zones = Vec::from_iter(zones.map(String::as_str));
+    let counts = |it| (allowed.is_empty() || allowed.contains(it)) && !given_up.contains(it);
+    let zones = topology.zones.iter().filter(|it| has_failed(it, silent, f_d) && counts(&it.name));
+    let zones = Vec::from_iter(zones);
     if zones.len() <= if named.is_empty() { f_z as usize } else { 0 } {
         return Ok(());
     }
-    let why = match find_unserved(&admin, keyspace, named).await {
-        Ok(None) => return Ok(()),
-        Ok(Some(name)) => format!("{keyspace}/{} does not serve", printable(&name)),
-        Err(error) => error.to_string(),
+    let lacks_quorum = |zone: &&Zone| {
+        let nodes = zone.sites.iter().flat_map(|it| &it.nodes);
+        nodes.filter(|it| !silent.contains(&it.id)).count() <= f_d as usize
     };
-    let zones = zones.join(" or ");
+    let why = if !named.is_empty() && f_z > 0 && zones.iter().any(lacks_quorum) {
+        "other zones lead its partitions now".to_owned()
+    } else {
+        match find_unserved(&admin, keyspace, named).await {
+            Ok(None) => return Ok(()),
+            Ok(Some(name)) => format!("{keyspace}/{} does not serve", printable(&name)),
+            Err(error) => error.to_string(),
+        }
+    };
+    let zones = Vec::from_iter(zones.iter().map(|it| it.name.as_str())).join(" or ");
     bail!("no node of zone {zones} answers, or too few do, so more may wait there: {why}")
 }
 

@@ -39,7 +39,8 @@ impl Run for Args {
         }
         let print = async {
             let scope = (self.keyspace, &self.zones[..]);
-            let mut printer = Printer::new(&client, scope, feed.silent_nodes(), self.until_idle);
+            let mut printer =
+                Printer::new(&client, scope, Box::new(feed.roll_call()), self.until_idle);
             let mut left = self.count.unwrap_or(usize::MAX);
             while left > 0
                 && let Some(count) = printer.print(feed.next()).await?

@@ -38,7 +38,8 @@ impl Run for Args {
         let mut timers = timers.lease(self.lease).limit(left.min(64));
         let print = async {
             let scope = (self.keyspace, &self.zones[..]);
-            let mut printer = Printer::new(&client, scope, timers.silent_nodes(), self.until_idle);
+            let mut printer =
+                Printer::new(&client, scope, Box::new(timers.roll_call()), self.until_idle);
             while left > 0
                 && let Some(count) = printer.print(timers.next()).await?
             {
