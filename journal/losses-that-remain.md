@@ -127,3 +127,28 @@ A second model checked two of them against the code, by reading.
 |---|---|
 | A lost checkpoint loses nothing | It holds. Only `Log::cut` takes a `Checkpoint`, and the node hears the same `Saved` for every save. It assumes that the engine goes back whole, to a prefix of its saves. The test compares each folder that opens, but demands only that one of the eight does |
 | Offloaded values hide no fork unless they are damaged | It holds. `offload` needs all that is committed to be applied, and `Replica::handle` asserts that nothing is offloaded. A replica whose values are damaged takes no message |
+
+## After the counterfoil
+
+[A counterfoil](bugs/volumes-put-back-on-rebooted-hosts.md) has ended the loss after a mere reboot, for a group and for a whole cluster. [A vouched run](bugs/a-hidden-run.md#the-fix) and [a resumed machine](bugs/a-resumed-node-that-voted-first.md) are mended too, and each entry has what is left.
+
+### The keepers go back too, and so do all their hosts
+
+1. The machines of a zone's keepers are put back. The zone itself only loses power.
+2. The zone's machines are put back as well, to the same moment, and lose a `local` write.
+
+Take a write that follows a quiet time, and put the keepers back to just before it. In the first history there was no such write. Only a node's neighbours and keepers ever hold its position, so no byte differs anywhere, and asking more nodes cannot help.
+A node could distrust itself whenever its keepers turn out to be old. In the first history that condemns a zone which has lost nothing, because of disks in other zones. Its `local` partitions then refuse, against P2 and P37. If every machine goes back, nobody turns out to be old at all.
+
+### A true copy meets the other history only after its end
+
+1. C is away. A and B write on, and the partition ends.
+2. A and B first go back to before C's last write, and are vouched for.
+
+C hears of the same end in both. To tell, A and B must keep the ended generation's ancestors for as long as C may return, which has no bound, while a finished match must leave nothing (P73).
+C could keep every copy whose partition ended while it was away. Any node that is down for some minutes would then return with a fork of each finished match, and hold up its own drain and each of those names until an operator acted (P35).
+The writes at stake are in a partition that has since been deleted or has expired, which would have taken them in the true history too, unless they had put its end off.
+
+### Floors of format 9, and damaged values
+
+Such a floor has no ancestors, and a replica with damaged values has no digest, so there is nothing to compare. Forking in doubt is the first rule [that was tried](#a-fork-that-no-floor-shows), and it forked sound replicas with no old disk at all.

@@ -297,8 +297,14 @@ impl Cluster {
 
     /// Tells the cluster which nodes share a machine, and does not wait for its groups to be mended.
     pub fn name_hosts(&mut self) -> Result<(), Violation> {
+        self.name_hosts_of(self.all())
+    }
+
+    /// The same, and leaves any other node with no name.
+    pub fn name_hosts_of(&mut self, nodes: Nodes) -> Result<(), Violation> {
         let mut file = self.catalog.topology.file().clone();
         self.plan.name_hosts(&mut file);
+        file.nodes_mut().filter(|it| !nodes.contains(it.id)).for_each(|it| it.host = None);
         let topology = Topology::new(file).expect("no host spans zones");
         self.publish(Catalog { topology, ..self.catalog.clone() })
     }

@@ -397,6 +397,28 @@ fn is_short(core: &Core, view: View) -> bool {
         || present.members().iter().any(|member| is_lost(*member, view)) && can_replace()
 }
 
+/// A part of the directory takes no first write while one machine may have its only group. The root cannot wait for
+/// the names of hosts, since it takes them.
+#[inline]
+pub(super) fn check_hosts(core: &Core, view: View) -> Result<(), Failure> {
+    if core.log().last() > Slot(0) || !core.descriptor().is_directory() {
+        return Ok(());
+    }
+    let first = &core.intents().floor().configuration;
+    let has_company = |of: &Member| {
+        let is_beside = |it: &Member| it != of && view.site_of(it.node) == view.site_of(of.node);
+        first.members().iter().any(is_beside)
+    };
+    let is_unnamed = |it: &&Member| view.catalog().bars_for_its_host(it.node) && has_company(it);
+    let why = match first.members().iter().find(is_unnamed) {
+        _ if first.tolerance().f_z > 0 => return Ok(()),
+        Some(member) => format!("{} of the directory has yet to name its host", member.node),
+        None if is_short(core, view) => "the directory has yet to leave one host".into(),
+        None => return Ok(()),
+    };
+    Err(Failure::Unavailable(why))
+}
+
 pub(super) fn being_restored() -> Failure {
     Failure::Unavailable("it is being restored from a backup".into())
 }

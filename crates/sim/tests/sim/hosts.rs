@@ -205,3 +205,17 @@ fn a_site_of_three_machines_places_nothing_until_they_are_named() -> Result<(), 
     }
     Ok(())
 }
+
+/// Its founding groups are nodes 0 to 2, and the other machines are named first.
+#[test]
+fn a_directory_whose_hosts_have_no_names_takes_no_write() -> Result<(), Violation> {
+    let mut plan = Plan::calm([1, 1, 12], &[Tolerance::LOCAL]);
+    (plan.nodes_per_host, plan.names_hosts) = (3, false);
+    let mut cluster = Cluster::start(plan)?;
+    cluster.wait(3000)?;
+    cluster.name_hosts_of(cluster.all() - cluster.host(NodeId(0)))?;
+    assert!(cluster.try_put(NodeId(3), 0)?.is_err(), "one machine has its entry");
+    cluster.name_hosts()?;
+    cluster.put(0)?;
+    cluster.finish()
+}
