@@ -12,7 +12,9 @@ use edgeward_schema::feed::MAX_TIMERS_LENT;
 use edgeward_store::Item;
 use edgeward_store::timers::Sight;
 
-/// Beyond this those that have ended are forgotten, and a sweep waits for more to end.
+use super::bundles::{Bundles, Lease};
+
+/// Beyond this those that have ended are forgotten, and a sweep bundles those that it passes.
 const MOST_LEASES: usize = 16 * MAX_TIMERS_LENT;
 
 /// What one takes, with its key.
@@ -20,8 +22,9 @@ pub(super) const LEASE_BYTES: usize = super::memory::entry_bytes::<(Bytes, Insta
 
 #[derive(Default)]
 pub(super) struct Leases {
-    /// By key: when its lease ends, and how many it has had.
-    by_key: BTreeMap<Bytes, (Instant, u32)>,
+    /// These go before any bundle.
+    by_key: BTreeMap<Bytes, Lease>,
+    bundles: Bundles,
     /// The last key that the present sweep has passed.
     swept: Option<Bytes>,
     /// Whether the next look goes on from there.
@@ -34,11 +37,15 @@ impl Leases {
     /// The key after which to look, and at how many timers, for a worker that has room for so many.
     pub(super) fn next_look(&self, room: usize) -> (Option<&[u8]>, usize) {
         let after = self.swept.as_deref().filter(|_| self.sweeps);
-        (after, MAX_TIMERS_LENT.min(self.by_key.len() + room))
+        (
+            after,
+            MAX_TIMERS_LENT.min(self.by_key.len() + self.bundles.len() * MAX_TIMERS_LENT + room),
+        )
     }
 
+    /// The memory that it takes, in leases.
     pub(super) fn len(&self) -> usize {
-        self.by_key.len()
+        self.by_key.len() + 2 * self.bundles.len()
     }
 
     pub(super) fn sweeps(&self) -> bool {
@@ -61,26 +68,37 @@ impl Leases {
         room: usize,
         (now, until): (Instant, Instant),
     ) -> Vec<(Item, u32)> {
+        let must_bundle = self.sweeps && self.by_key.len() >= MOST_LEASES;
         self.forget_acknowledged(sight);
-        let (mut lent, mut passed) = (Vec::new(), 0);
+        let (mut lent, mut passed, mut out) = (Vec::new(), 0, Vec::new());
+        let bundled = self.bundles.among(&sight.due);
         for item in &sight.due {
-            let (ends_at, count) = self.by_key.get(&item.key).copied().unwrap_or_default();
-            if ends_at <= now {
-                if lent.len() == room {
-                    break;
-                }
+            let own = self.by_key.get(&item.key).copied();
+            let (ends_at, count) = own.or_else(|| bundled(item)).unwrap_or_default();
+            if ends_at > now {
+                out.extend(own.filter(|_| must_bundle).map(|it| (item, it)));
+            } else if lent.len() == room {
+                break;
+            } else {
                 self.by_key.insert(item.key.clone(), (until, count.saturating_add(1)));
                 lent.push((item.clone(), count.saturating_add(1)));
             }
             passed += 1;
         }
+        drop(bundled);
+        self.bundles.add(&out);
+        out.iter().for_each(|(item, _)| _ = self.by_key.remove(&item.key));
         let has_more = sight.has_more || passed < sight.due.len();
         let last = sight.due[..passed].last().map(|it| it.key.clone());
+        if last.is_some() || !has_more {
+            let after = self.swept.as_ref().filter(|_| self.sweeps);
+            self.bundles.on_passed(after, last.as_ref().filter(|_| has_more), now);
+        }
         if std::mem::take(&mut self.sweeps) {
             self.swept = last.filter(|_| has_more);
         } else if has_more && lent.iter().all(|it| it.1 > 1) {
             self.swept = self.swept.take().max(last);
-            self.sweeps = self.has_room(now);
+            self.sweeps = self.make_room(now);
         }
         lent
     }
@@ -94,16 +112,26 @@ impl Leases {
         self.by_key.extract_if(seen, is_gone).for_each(drop);
     }
 
-    fn has_room(&mut self, now: Instant) -> bool {
+    /// Returns whether the sweep may go on. With no room it first turns to leases that it can bundle.
+    fn make_room(&mut self, now: Instant) -> bool {
         if self.by_key.len() >= MOST_LEASES {
             self.by_key.retain(|_, (ends_at, _)| *ends_at > now);
             self.has_holes = true;
         }
-        self.by_key.len() < MOST_LEASES
+        if self.by_key.len() < MOST_LEASES {
+            return true;
+        }
+        let swept = self.swept.clone().unwrap_or_default();
+        let behind = self.by_key.range(..=swept.clone()).map(|(key, _)| key);
+        // It need not pass again what it has just bundled.
+        let bundled = self.bundles.latest_key().filter(|it| behind.clone().next_back() > Some(it));
+        let start = behind.rev().nth(MAX_TIMERS_LENT).map(|it| it.max(bundled.unwrap_or(it)));
+        self.swept = start.or_else(|| self.by_key.range(swept..).next().map(|it| it.0)).cloned();
+        self.bundles.has_room()
     }
 
     pub(super) fn first_end(&self) -> Option<Instant> {
-        self.by_key.values().map(|it| it.0).min()
+        self.by_key.values().map(|it| it.0).chain(self.bundles.first_end()).min()
     }
 
     /// Changes the lease that a loan `until` then has of this timer. One that ends later is another worker's.
@@ -118,36 +146,57 @@ impl Leases {
 
 #[cfg(test)]
 mod tests {
-    use std::collections::BTreeSet;
-
     use edgeward_store::Version;
 
     use super::*;
 
-    /// A worker takes `room` at each step, and acknowledges those from number `stuck` on. Returns the first loans.
-    fn work(count: usize, stuck: usize, room: usize, lease_steps: u64) -> Vec<usize> {
-        let key = |it: usize| Bytes::from(format!("{it:06}"));
-        let (mut keys, mut leases) = (BTreeSet::from_iter((0..count).map(key)), Leases::default());
-        let (mut firsts, mut seen) = (Vec::new(), BTreeSet::new());
-        for now in 1..=1000 {
-            let (after, limit) = leases.next_look(room);
-            let mut rest = keys.iter().filter(|it| Some(&it[..]) > after);
-            let item = |key: &Bytes| Item {
-                key: key.clone(),
-                value: Bytes::new(),
-                version: Version(1),
-                expires_at_ms: None,
-            };
-            let due = rest.by_ref().take(limit).map(item).collect();
-            let sight = Sight { due, has_more: rest.next().is_some(), ..Sight::default() };
-            for (item, _) in leases.lend(&sight, room, (Instant(now), Instant(now + lease_steps))) {
-                let number: usize = str::from_utf8(&item.key).unwrap().parse().unwrap();
-                firsts.extend(seen.insert(number).then_some(number));
-                (number >= stuck).then(|| keys.remove(&item.key));
-            }
-            assert!(leases.by_key.len() <= MOST_LEASES + 2 * MAX_TIMERS_LENT);
+    /// One partition's due timers, with their versions, and a worker that takes `room` of them at each step.
+    #[derive(Default)]
+    struct Worker {
+        timers: BTreeMap<Bytes, Version>,
+        leases: Leases,
+        room: usize,
+        lease_steps: u64,
+        now: u64,
+        /// When each was lent, by its number.
+        loans: BTreeMap<usize, Vec<u64>>,
+        firsts: Vec<usize>,
+    }
+
+    impl Worker {
+        fn set(&mut self, numbers: impl IntoIterator<Item = usize>) {
+            let version = Version(self.now + 1);
+            self.timers.extend(numbers.into_iter().map(|it| (format!("{it:06}").into(), version)));
+            self.leases.on_new_timer();
         }
-        firsts
+
+        /// It acknowledges those from number `stuck` on.
+        fn work(&mut self, steps: u64, stuck: usize) {
+            for _ in 0..steps {
+                self.now += 1;
+                let (after, limit) = self.leases.next_look(self.room);
+                let start = after.map_or(Unbounded, Excluded);
+                let mut rest = self.timers.range::<[u8], _>((start, Unbounded));
+                let item = |(key, &version): (&Bytes, &Version)| Item {
+                    key: key.clone(),
+                    value: Bytes::new(),
+                    version,
+                    expires_at_ms: None,
+                };
+                let due = rest.by_ref().take(limit).map(item).collect();
+                let sight = Sight { due, has_more: rest.next().is_some(), ..Sight::default() };
+                let times = (Instant(self.now), Instant(self.now + self.lease_steps));
+                for (item, _) in self.leases.lend(&sight, self.room, times) {
+                    let number: usize = str::from_utf8(&item.key).unwrap().parse().unwrap();
+                    let loans = self.loans.entry(number).or_default();
+                    assert!(loans.last().is_none_or(|at| at + self.lease_steps <= self.now));
+                    self.firsts.extend(loans.is_empty().then_some(number));
+                    loans.push(self.now);
+                    (number >= stuck).then(|| self.timers.remove(&item.key));
+                }
+                assert!(self.leases.len() <= MOST_LEASES + 2 * MAX_TIMERS_LENT);
+            }
+        }
     }
 
     #[test]
@@ -157,13 +206,32 @@ mod tests {
             (3000, 2000, 64, 9999),
             (3000, 900, 64, 2),
             (20_000, 19_000, 1024, 99),
+            (20_000, 19_000, 64, 9999),
+            (100_000, 99_000, 1024, 9999),
         ] {
-            let firsts = work(count, stuck, room, lease_steps);
+            let mut worker = Worker { room, lease_steps, ..Worker::default() };
+            worker.set(0..count);
+            worker.work(1000, stuck);
+            let firsts = worker.firsts;
             assert!(
                 firsts.iter().copied().eq(0..count),
                 "{stuck} held up all but {}",
                 firsts.len()
             );
         }
+    }
+
+    #[test]
+    fn a_new_timer_comes_among_bundled_ones_and_those_come_again_and_leave_nothing() {
+        let mut worker = Worker { room: 1024, lease_steps: 600, ..Worker::default() };
+        worker.set((0..40_000).map(|it| 2 * it));
+        worker.work(200, usize::MAX);
+        worker.set((0..100).map(|it| 800 * it + 1));
+        worker.work(200, usize::MAX);
+        assert_eq!(worker.firsts.len(), 40_100);
+        worker.work(900, usize::MAX);
+        assert!(worker.loans.values().all(|it| it.len() >= 2));
+        worker.work(1500, 0);
+        assert_eq!((worker.timers.len(), worker.leases.len()), (0, 0));
     }
 }

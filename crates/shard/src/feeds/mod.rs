@@ -5,6 +5,7 @@
 //! put in their logs. Losing it makes a group see some changes again.
 
 mod backlogs;
+mod bundles;
 mod claims;
 mod cover;
 mod draft;
