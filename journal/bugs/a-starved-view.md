@@ -11,3 +11,11 @@
 **Test.** The simulator's `a_view_gets_through_among_younger_trades`.
 
 **Cost.** Younger trades now give way to such a read. One that waits across a restore can get `request_id_expired`, as a write does. A client's retry is a new call, and as young as any.
+
+## It still ran out of time
+
+That story failed once after an unrelated change, and then on 3 seeds of 100. A trace showed no starvation, but wasted rounds. Two reads show only some of the busy partitions, so a view held 7, then 11, then all 12.
+One older trade's hold made it begin again and forget them all, and each search took 400 ms.
+
+Once a view has asked for holds in vain, it now holds every partition in which it has found an item. An absent name is still never held. The story passes on 300 seeds of 300, and keeps those three.
+The cost is that such a view can hold keys that nobody was writing.

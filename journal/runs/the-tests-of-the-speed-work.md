@@ -54,7 +54,7 @@ The second tester read every changed test, and found [the new rule for a deposed
 - Twice a partition refused for about 5 s after a stop that `can-stop` had allowed. It did not recur without trades.
 - A founding with the `init` of `bf22d2d2` and both releases once went to level 5, and the older nodes exited.
 - By reading: draining a silent keeper may end an old disk's doubt, `follows_write_off` may fork falsely after a whole restore, and `note_read_editions` may store before `finalize`.
-- Two stories each failed once on a build whose random sequence was another, and are not traced: `standing::a_former_group_that_has_gone_back…` stuck, and `a_view_gets_through_among_younger_trades` failed.
+- Two stories each failed once on a build whose random sequence was another, and are not traced: `standing::a_former_group_that_has_gone_back…` stuck, and `a_view_gets_through_among_younger_trades` failed. The latter [has been traced since](../bugs/a-starved-view.md#it-still-ran-out-of-time).
 
 ## Not tried
 

@@ -60,6 +60,11 @@ impl<'a> Errand<'a> {
         (self.view.now() - self.traffic.requests()[self.key].arrived_at()).as_millis() as u64
     }
 
+    /// Whether an awaited call has had to begin again.
+    pub(super) fn is_repeated(&self) -> bool {
+        self.traffic.requests()[self.key].misses() > 0
+    }
+
     pub(super) fn draw_id(&mut self, issued_ms: u64) -> RequestId {
         RequestId::new(issued_ms, self.traffic.rng().random())
     }

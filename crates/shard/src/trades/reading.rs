@@ -3,6 +3,8 @@
 //! It reads every partition twice. Those whose versions have not changed were as it saw them all the time in
 //! between, since a read waits for any hold on its keys. The others are busy, and are read again under holds,
 //! before the quiet ones are checked once more. So a name that has no partition is never given one.
+//!
+//! Busy parts show only a few at a time. So once holds have been taken in vain, every part that has shown an item counts as busy.
 
 use edgeward_schema::{Answer, Failure, Operation, Trade};
 use edgeward_store::{ActionResult, RequestId, Version, Written};
@@ -20,6 +22,8 @@ pub(super) struct Reading {
     attempt: Option<Attempt>,
     /// What it gave, unless more parts have been found busy since.
     held_results: Option<Vec<ActionResult>>,
+    /// Whether this call has asked for holds before.
+    has_held: bool,
     /// The last step, once all is read.
     keeping: Option<Keeping>,
 }
@@ -32,11 +36,19 @@ enum Seen {
     Busy,
 }
 
+impl Seen {
+    fn has_item(&self) -> bool {
+        let is_item = |it: &ActionResult| matches!(it, ActionResult::Got(Some(_)));
+        matches!(self, Self::Once(it) | Self::Quiet(it) if it.results.iter().any(is_item))
+    }
+}
+
 impl Reading {
     pub(super) fn begin(trade: Trade, errand: &mut Errand) -> Self {
         let parts = vec![Seen::Nothing; trade.parts.len()];
         let (held_results, (unanswered, attempt, keeping)) = (Some(Vec::new()), Default::default());
-        let mut this = Self { trade, parts, unanswered, attempt, held_results, keeping };
+        let has_held = errand.is_repeated();
+        let mut this = Self { trade, parts, unanswered, attempt, held_results, has_held, keeping };
         this.read_quiet_parts(errand);
         this
     }
@@ -125,6 +137,12 @@ impl Reading {
         if self.unanswered > 0 {
             return Progress::Waiting;
         }
+        let is_first_look = self.parts.iter().any(|it| matches!(it, Seen::Once(_)));
+        if self.has_held && (is_first_look || self.held_results.is_none()) {
+            for part in self.parts.iter_mut().filter(|it| it.has_item()) {
+                (*part, self.held_results) = (Seen::Busy, None);
+            }
+        }
         if self.parts.iter().any(|it| matches!(it, Seen::Once(_))) {
             self.read_quiet_parts(errand);
             return Progress::Waiting;
@@ -138,7 +156,7 @@ impl Reading {
                 decider: None,
                 has_own_id: false,
             };
-            self.attempt = Some(Attempt::begin(trade, errand));
+            (self.attempt, self.has_held) = (Some(Attempt::begin(trade, errand)), true);
             return Progress::Waiting;
         };
         let mut results = Vec::new();

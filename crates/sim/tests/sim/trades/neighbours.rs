@@ -46,7 +46,11 @@ fn a_starved_write_is_served_and_stops_no_trade_of_other_keys() -> Result<(), Vi
 
 #[test]
 fn a_view_gets_through_among_younger_trades() -> Result<(), Violation> {
-    let mut market = Market::open()?;
+    [calm().seed, 9, 90, 97].into_iter().try_for_each(view_among_younger_trades)
+}
+
+fn view_among_younger_trades(seed: u64) -> Result<(), Violation> {
+    let mut market = Market::open_in([0, 1], Plan { seed, ..calm() })?;
     let mut all = Vec::new();
     for (number, name) in (0..).zip(["a", "b", "c", "d", "e", "f", "g", "h", "i", "j", "k", "l"]) {
         all.push(market.join(name, number % 9)?);
