@@ -12,6 +12,9 @@ use edgeward_store::{Item, Version};
 /// Each has up to a look's timers, so these can hold all that fit a partition.
 const MOST_BUNDLES: usize = 4096;
 
+/// Fewer timers in a row are not worth one.
+const SHORTEST_RUN: usize = 16;
+
 /// When it ends, and how many the timer has had.
 pub(super) type Lease = (Instant, u32);
 
@@ -54,8 +57,17 @@ impl Bundles {
         }
     }
 
-    /// The timers are in order, and every other between them has a lease too.
-    pub(super) fn add(&mut self, leased: &[(&Item, Lease)]) {
+    /// Takes on leases of the timers that a look has passed, and returns those timers. `None` is one that is bundled already.
+    /// A bundle across such a one may make it late, so that is the last resort.
+    pub(super) fn add<'a>(&mut self, passed: &[Option<(&'a Item, Lease)>]) -> Vec<&'a Item> {
+        let mut runs =
+            Vec::from_iter(passed.split(Option::is_none).filter(|it| it.len() >= SHORTEST_RUN));
+        runs.extend(runs.is_empty().then_some(passed));
+        runs.iter().for_each(|it| self.add_one(&Vec::from_iter(it.iter().flatten().copied())));
+        runs.into_iter().flatten().flatten().map(|it| it.0).collect()
+    }
+
+    fn add_one(&mut self, leased: &[(&Item, Lease)]) {
         let Some(((first, lease), (last, _))) = leased.first().zip(leased.last()) else { return };
         let (mut versions, mut lease) = (first.version..=first.version, *lease);
         for (item, (ends_at, count)) in leased {

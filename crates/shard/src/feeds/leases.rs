@@ -76,7 +76,7 @@ impl Leases {
             let own = self.by_key.get(&item.key).copied();
             let (ends_at, count) = own.or_else(|| bundled(item)).unwrap_or_default();
             if ends_at > now {
-                out.extend(own.filter(|_| must_bundle).map(|it| (item, it)));
+                out.extend(must_bundle.then(|| own.map(|it| (item, it))));
             } else if lent.len() == room {
                 break;
             } else {
@@ -86,8 +86,9 @@ impl Leases {
             passed += 1;
         }
         drop(bundled);
-        self.bundles.add(&out);
-        out.iter().for_each(|(item, _)| _ = self.by_key.remove(&item.key));
+        for item in self.bundles.add(&out) {
+            self.by_key.remove(&item.key);
+        }
         let has_more = sight.has_more || passed < sight.due.len();
         let last = sight.due[..passed].last().map(|it| it.key.clone());
         if last.is_some() || !has_more {
@@ -229,7 +230,8 @@ mod tests {
         worker.set((0..100).map(|it| 800 * it + 1));
         worker.work(200, usize::MAX);
         assert_eq!(worker.firsts.len(), 40_100);
-        worker.work(900, usize::MAX);
+        // One that is bundled with later leases waits for those, once.
+        worker.work(1200, usize::MAX);
         assert!(worker.loans.values().all(|it| it.len() >= 2));
         worker.work(1500, 0);
         assert_eq!((worker.timers.len(), worker.leases.len()), (0, 0));
