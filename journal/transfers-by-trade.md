@@ -40,4 +40,14 @@ While a large hold lasts, its partition takes no other trade of the same second.
 
 ## What is left
 
-A transfer with a stored ticket still cannot tell a deleted destination from a delivery. Nothing that is stored tells them apart, and none is begun after `finalize`.
+A transfer with a stored ticket loses its item if its destination is deleted. None is begun after `finalize`. Take two histories, which `tickets` in the process tests plays.
+In one, Bob is deleted with the ticket. In the other, a finisher delivers the sword and crashes, Bob passes it on, and he is then deleted. Both leave a parcel with Ada and nothing with Bob.
+His version differs, but no record says what it was when the ticket was made. The first history needs the sword delivered or given back, and the second needs it not to be. So no finisher can move it exactly once.
+
+| refusing in both | verdict |
+|---|---|
+| Keep a parcel that has no ticket, unless the destination still has the item | [Tried](transfers-by-trade.patch) in the Rust SDK. It ends the false success. But a sound transfer whose item was used then never ends, and the manual's loop at login stops at it for good, before all later parcels |
+| Move such a parcel to a key that no SDK lists | It would keep the value for a person to judge, and deliver nothing. The older SDKs, which are the ones that made such parcels, would still delete it. Not built |
+| Refuse to delete a partition that has a ticket | An expiry, the end of a match and a lost zone cannot be refused |
+
+A parcel that is deleted with its source goes as any key does, with either kind of transfer.

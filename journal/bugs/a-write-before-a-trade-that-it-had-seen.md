@@ -27,3 +27,22 @@ Refusing in both stops a `local` partition for another zone's outage (P34, P37).
 
 **Cost.** A write to a partition that is in a trade waits for the rest of that trade, which may be in another zone. If its coordinator has died that takes a second, and if its decider is dark two or three, once for each leader.
 A trade that is merely slow is begun again after one second, where it had one to two. A trade of three parts or more reads each before it prepares. A new leader that may inherit a hold has writes wait for one round.
+
+These are alternating runs on four cores of a busy machine, with disks in memory and 2 ms between nodes. The lab's `trades` had nine nodes and 2,500 writes a second. Its noise hides any change, except perhaps at p99.9.
+
+| ms | before | after |
+|---|---|---|
+| a write, p50 | 11.5, 8.2, 12.8 | 6.6, 10.4, 14.7 |
+| p99 | 26.5, 15.6, 44.5 | 10.6, 21.4, 36.1 |
+| p99.9 | 37, 23, 73 | 38, 54, 57 |
+| a swap in a zone, p99 | 74, 49, 126 | 33, 62, 97 |
+
+The shop had three nodes, and a closed loop for 4 s. One more client put another of its keys meanwhile. That put takes about twice as long, unless the shop decides. A shop whose sales share no key sells less.
+
+| shop | sales a second, before | after | the put's p50 in ms, before | after |
+|---|---|---|---|---|
+| one line, 150 buyers | 1,732, 2,500 | 2,867, 2,286 | 21, 14 | 34, 39 |
+| one line, 600 buyers | 3,726, 6,174 | 6,420, 3,736 | 39, 23 | 60, 99 |
+| it decides | 4,342, 4,397 | 4,920, 3,259 | 12, 11 | 10, 15 |
+| ten lines | 2,853, 2,635 | 2,220, 1,499 | 13, 14 | 32, 47 |
+| a key for each sale | 3,953, 2,754 | 3,364, 2,662 | 13, 18 | 24, 30 |

@@ -18,4 +18,4 @@ A player's refused calls to the cluster service are now logged as admin requests
 **Cost.** A chart of one created keyspace needs a scrape with a token. Sealing waits for level 3, and a narrow listing that spans `finalize` must start again.
 The first page that a cluster ever seals needs the root partition.
 
-**What is left.** A keyspace's admin can export a node's own copy, which has the trades under way and so their other partitions. A salvage needs those.
+A node's own copy has the trades under way, and so their other partitions. Exporting it now takes an admin of the whole cluster.

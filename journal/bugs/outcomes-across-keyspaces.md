@@ -13,5 +13,6 @@ Showing values only to the trade's own subject would need no level. But servers 
 
 **Cost.** Those names, in each such result.
 
-**What remains.** Results from before `finalize` are shown until they are forgotten. The number of a condition that failed is always shown.
-The values are stored in the decider's zones, even if their keyspace is confined to others.
+**A failed condition.** Its number was always shown, which tells one bit of another keyspace to whoever knows the trade. From level 5 such a result names that keyspace too, and the same test has it.
+
+**What remains.** Results from before `finalize` are shown until they are forgotten. A rejection has no place for a keyspace, so a lookup shows that an action of another part met no integer, or a full partition.

@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
 use edgeward_store::limits::{MAX_SMALL_TRADE_BYTES, MAX_TRADE_BYTES, MAX_TRADE_PARTS};
-use edgeward_store::{ActionResult, Body, Level, Party, Rejection, RequestId};
+use edgeward_store::{ActionResult, Body, Level, Party, Rejection, RequestId, Verdict};
 
 use crate::issued::IssuedName;
 use crate::request::{Trade, TradePart};
@@ -128,6 +128,17 @@ pub fn keyspaces_shown(
         (0..trade.parts.len()).filter(|it| keyspace(*it) != keyspace(decider) && shows(*it));
     let names = BTreeSet::from_iter(shown.map(|it| keyspace(it).to_string()));
     (!names.is_empty()).then(|| ActionResult::Keyspaces(Vec::from_iter(names)))
+}
+
+/// What its decider is told of a trade whose condition with this number has failed.
+pub fn failed(trade: &Trade, decider: usize, condition: u32, level: Level) -> Verdict {
+    let is_its = |number: usize| {
+        (trade.steps_before(number).0..trade.steps_before(number + 1).0).contains(&condition)
+    };
+    match keyspaces_shown(trade, decider, is_its).filter(|_| level.places_failed_conditions()) {
+        Some(ActionResult::Keyspaces(mut names)) => Verdict::FailedIn(condition, names.remove(0)),
+        _ => Verdict::Failed(condition),
+    }
 }
 
 /// Every attempt must find the same, so it goes only by what never changes, and not by the order of the parts.

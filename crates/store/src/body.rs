@@ -95,6 +95,9 @@ impl Body {
     pub fn trade_level(&self) -> Level {
         match self.trade_step() {
             Some(step) if step.manner() == crate::Manner::Last => Level::FIFTH,
+            Some(TradeStep::Decide(Decision { verdict: Verdict::FailedIn(..), .. })) => {
+                Level::FIFTH
+            }
             Some(TradeStep::Prepare { request: Some(_), .. }) => Level::FOURTH,
             Some(
                 TradeStep::Conclude(_)

@@ -61,6 +61,11 @@ impl Level {
         self >= Self::FIFTH
     }
 
+    /// Whether a trade's result names the keyspace of a condition that failed, if that is not its decider's.
+    pub fn places_failed_conditions(self) -> bool {
+        self >= Self::FIFTH
+    }
+
     /// Whether a snapshot's head may be sent in slices.
     pub fn slices_heads(self) -> bool {
         self >= Self::FIFTH

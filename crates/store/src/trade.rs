@@ -18,6 +18,8 @@ pub enum Verdict {
     Refused(Rejection),
     /// All their conditions hold, but an action cannot be done. It needs level 3.
     Stopped(Stopped),
+    /// Like `Failed`, for a condition in this other keyspace than the decider's. It needs level 5.
+    FailedIn(u32, String),
 }
 
 /// What a decider needs to tell whether its own part would have stopped one transaction sooner.

@@ -138,4 +138,21 @@ fn an_outcome_shows_nothing_of_a_keyspace_that_its_token_may_not_read() {
     assert_eq!(call(both, "outcome", &lookup)["written"]["results"], results);
     let narrow = call("--access read --keyspace local", "outcome", &lookup);
     assert_eq!(narrow["error"]["reason"], "forbidden", "{narrow}");
+
+    for (failing, is_shown) in [(0, true), (1, false)] {
+        let (id, mut trade) = (edgeward_client::RequestId::generate().to_string(), trade.clone());
+        trade["request_id"] = id.clone().into();
+        trade["parts"][failing]["conditions"] =
+            serde_json::json!([{ "key": "ban", "exists": true }]);
+        let failed = call(both, "trade", &trade);
+        assert_eq!(
+            (&failed["failed_condition"], &failed["results"]),
+            (&0.into(), &serde_json::json!([]))
+        );
+        let lookup =
+            serde_json::json!({ "keyspace": "local", "partition": "shop", "request_id": id });
+        assert_eq!(call(both, "outcome", &lookup)["written"]["failed_condition"], 0);
+        let narrow = call("--access read --keyspace local", "outcome", &lookup);
+        assert_eq!(narrow["error"]["reason"] != "forbidden", is_shown, "{narrow}");
+    }
 }

@@ -230,8 +230,10 @@ impl Attempt {
 
     fn on_prepared(&mut self, number: usize, mut written: Written, errand: &mut Errand) {
         if let Some(failed) = written.failed_condition {
+            let (failed, level) =
+                (self.trade.steps_before(number).0 + failed, errand.view().catalog().level);
             return self
-                .ask_decider(Verdict::Failed(self.trade.steps_before(number).0 + failed), errand);
+                .ask_decider(trade::failed(&self.trade, self.decider, failed, level), errand);
         }
         // The decision gives those again.
         if number == self.decider {

@@ -29,7 +29,7 @@ impl Keeping {
             return Err(own);
         }
         let verdict = match own.failed_condition {
-            Some(number) => Verdict::Failed(number),
+            Some(number) => trade::failed(trade, decider, number, catalog.level),
             None if own.read_bytes() > MAX_HELD_READ_BYTES => NO_ROOM,
             None => {
                 let has_gets = |it: usize| trade.parts[it].body.shows_values();

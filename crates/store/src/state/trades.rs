@@ -328,6 +328,10 @@ impl Contents {
         let Prepared { conditions_before, results_before, results_after, ends_ms } = match verdict {
             Verdict::Prepared(prepared) => prepared,
             Verdict::Failed(condition) => return Ok(Ok(Written::failed(condition))),
+            Verdict::FailedIn(condition, keyspace) => {
+                let results = vec![ActionResult::Keyspaces(vec![keyspace])];
+                return Ok(Ok(Written { results, ..Written::failed(condition) }));
+            }
             Verdict::Refused(rejection) => return Ok(Err(rejection)),
             Verdict::Stopped(Stopped {
                 rejection,

@@ -50,7 +50,9 @@ fn a_view_gets_through_among_younger_trades() -> Result<(), Violation> {
 }
 
 fn view_among_younger_trades(seed: u64) -> Result<(), Violation> {
-    let mut market = Market::open_in([0, 1], Plan { seed, ..calm() })?;
+    let mut plan = calm();
+    plan.seed = seed;
+    let mut market = Market::open_in([0, 1], plan)?;
     let mut all = Vec::new();
     for (number, name) in (0..).zip(["a", "b", "c", "d", "e", "f", "g", "h", "i", "j", "k", "l"]) {
         all.push(market.join(name, number % 9)?);
