@@ -311,7 +311,7 @@ Backups, restores, imports and lost zones.
 
 ## Hangs
 
-- [A new group waited for partitions that could not matter](a-group-that-waited-for-strangers.md). Open beside a node that hears no peer.
+- [A new group waited for partitions that could not matter](a-group-that-waited-for-strangers.md), and for a node that hears no peer.
 - [A feed's own reads of the disk kept it from ever finishing them](a-feed-that-its-own-reads-kept-out.md)
 - [Nodes with slow clocks could not start on a fresh certificate](a-slow-clock-that-stopped-a-start.md)
 - [Clocks that were ahead for seconds locked every client out for months](certificates-renewed-by-a-wrong-clock.md)

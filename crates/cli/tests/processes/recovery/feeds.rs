@@ -471,8 +471,7 @@ async fn a_leaderless_partition_of_another_keyspace_holds_up_no_group() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "have yet to hear of it")]
-async fn open_bug_a_node_that_hears_no_peer_holds_up_no_group() {
+async fn a_node_that_hears_no_peer_holds_up_no_group() {
     let cluster = TestCluster::running(1, &[]);
     let cuts = Cut::around_nodes(&[NodeId(2)], cluster.topology()).into();
     cluster.set_rules(&Rules { cuts, ..Rules::harmless() }).unwrap();

@@ -3,6 +3,7 @@
 //! **The rule: a group or old values are granted only once no leader can commit without them.** A leader goes by its
 //! own catalog when it proposes. So every node that answers must have the change, every quorum must include one of
 //! those, and none of them may still follow a silent node. They give no new lead to a node that lacks the change.
+//! A node that none of them hears is silent, even if it answers clients.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
@@ -166,7 +167,8 @@ fn first_obstacle<'a>(
 ) -> Option<Obstacle<'a>> {
     let (topology, keyspace) = (&catalog.topology, &catalog.keyspaces[&catalog.resolve(name)]);
     let is_behind = |it: &NodeStatus| it.catalog_version < catalog.version;
-    let heard = BTreeSet::from_iter(statuses.values().flat_map(peers_up));
+    let statuses = in_touch(statuses, |it| !is_behind(it));
+    let heard = BTreeSet::from_iter(statuses.values().flat_map(|it| peers_up(it)));
     let is_unheard = |it: &NodeId| heard.contains(it) && !statuses.contains_key(it);
     // Followers that have the same members are counted together, under the keyspace of any one. So a count is
     // surely of others only if their groups have another size. That of the system's partitions varies.
@@ -191,7 +193,7 @@ fn first_obstacle<'a>(
         let hosts = BTreeSet::from_iter(
             zone.nodes.iter().filter(is_silent).map(|it| topology.host_of(*it)),
         );
-        let answers = || zone.nodes.iter().filter_map(|it| statuses.get(it));
+        let answers = || zone.nodes.iter().filter_map(|it| statuses.get(it).copied());
         if zone.nodes.iter().any(is_unheard) || hosts.len() > keyspace.tolerance.f_d.into() {
             Some(Obstacle::Unheard(&zone.name))
         } else if answers().any(is_behind) {
@@ -201,6 +203,21 @@ fn first_obstacle<'a>(
                 .then_some(Obstacle::Leads(&zone.name))
         }
     })
+}
+
+/// The statuses of the nodes that have the change, and of those that it can reach from them, peer by peer.
+fn in_touch(
+    statuses: &Statuses,
+    has_change: impl Fn(&NodeStatus) -> bool,
+) -> BTreeMap<NodeId, &NodeStatus> {
+    let mut next = Vec::from_iter(statuses.iter().filter(|(_, it)| has_change(it)));
+    let mut reached = BTreeMap::new();
+    while let Some((node, status)) = next.pop() {
+        if reached.insert(*node, status).is_none() {
+            next.extend(peers_up(status).filter_map(|it| statuses.get_key_value(&it)));
+        }
+    }
+    reached
 }
 
 /// The statuses of those that answer.
