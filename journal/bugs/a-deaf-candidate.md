@@ -6,9 +6,16 @@ The trace showed one candidate asking the same members 300 times. We first suspe
 The candidate's offloaded values were damaged, so its node dropped every Paxos message of that partition, promises included. As a candidate it still objected to the others' pre-votes, and outbid those that got through.
 Such a replica now resigns, and never campaigns. It still answers pre-votes, since members that once promised to it wait for that.
 
-## What is left
+## Debts that nobody could pay
 
 The seed still failed with that fix. The other members had restarted, and the damaged replica had reported slots that they lacked. A debt ends when the slots arrive or their disk is lost.
 But the replica can send nothing, and its node keeps a failing disk while any member is in debt to it. Emptying the disk ends the wait.
 
-The mend is to let a replica report that it has lost its values, and to void the debts to it as for a lost disk. That changes a safety rule, and has not been modelled.
+**Fix.** Such a replica says with each answer to a pre-vote that it has lost its values. The asker keeps its debt, but no longer names that node as a creditor for it. Once nothing else needs the disk, its node sets it aside, and the debts end as for any lost disk.
+So no rule of safety changes, and the node does what its log asked of the operator. A carried debt still keeps the disk, since it would outlast it.
+
+We weighed voiding the debts while the disk stays. That is a new way for a debt to end, and the disk has to go anyway.
+
+**Test.** The simulator's `unapplied::mates_that_have_restarted_do_without_values…`, which was an expected failure.
+
+**Cost.** The message needs level 5. The partition still refuses until the disk has gone, which takes at least 7 s.

@@ -16,3 +16,4 @@ A flag on disk would have needed a level. Judging every fork again would drop tr
 ## A tombstone that stayed
 
 In seeds 677000313 and 677000431 a node never forgot a finished match. Both still fail on `bf22d2d2`, where a debugger showed this cause: the node made a fork for now as it heard of the end, and restarted. A tombstone with a log is never forgotten.
+In seed 588000016 a node never caught up. A tester traced that to such a fork too, which kept a condemned disk from being replaced.

@@ -59,3 +59,8 @@ We looked for a proof of that in what they have heard, and found none. The old d
 Only a clock could tell, and no vote rests on one.
 
 **Review.** A further reader found nothing in the fixes for restarts, by reading. A disk that its present run made has forgotten no vote, so a majority that includes it still meets every quorum in a member that remembers.
+
+## An order with no clock
+
+A later reader proposed that the new disk name the runs that it had heard before it first spoke. No group with that disk can be older than those runs. We did not build it.
+A node speaks in its first turn, so every new disk would first have to keep silent until its live mates had been heard, which delays each repair. And an earlier run of the restarted node may be only frozen, and could vote in the new group. No model has both such runs and two configurations.

@@ -5,7 +5,8 @@
 //! which must be kept. So they move from the row to an item of their own, which a start does not read.
 //! The replica takes no Paxos message until it has read them back.
 
-use edgeward_schema::{PreVote, decode, encode};
+use edgeward_paxos::Member;
+use edgeward_schema::{Level, PreVote, decode, encode};
 
 use crate::core::{Core, MOST_DEFERRED_BYTES};
 use crate::effect::Effect;
@@ -64,6 +65,13 @@ pub(crate) fn reload(core: &mut Core, env: &mut Env) -> bool {
         }
     }
     core.log().offloaded_bytes() == 0
+}
+
+/// Tells a member that is looking for a leader that it will never get this replica's slots, if they are lost.
+pub(crate) fn tell_of_lost_values(to: Member, core: &Core, env: &mut Env) {
+    if core.content().has(Mark::LostValues) && env.view().catalog().level >= Level::FIFTH {
+        env.send_pre_vote(to.node, PreVote::LostValues);
+    }
 }
 
 /// Like [`reload`], if the values have been asked for or some of them are committed.

@@ -46,6 +46,9 @@ pub struct Debt {
     /// Whether the disk had gone back when it ran up this debt, and has healed with it. It may stand for a listed vote.
     #[serde(skip)]
     pub(crate) is_carried: bool,
+    /// Whether the creditor has said that it has lost those values. The debt stands until its disk has gone.
+    #[serde(skip)]
+    pub(crate) is_unpayable: bool,
 }
 
 /// The members that an acceptor has shared a configuration with, in intents that it has since dropped. Their

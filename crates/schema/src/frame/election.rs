@@ -21,6 +21,8 @@ pub enum PreVote {
     CommitWanted,
     /// This candidate has sent me a `Fetch`, and my state is damaged. Answer it in my place.
     FetchFor(Member, Ballot),
+    /// Before an `Answer`: my disk has lost the values of my slots, so keep it for no debt to me. It needs level 5.
+    LostValues,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

@@ -265,6 +265,7 @@ impl PeerMessage {
                 PreVote::Check(_)
                 | PreVote::Ended(_)
                 | PreVote::CommitWanted
+                | PreVote::LostValues
                 | PreVote::FetchFor(..) => None,
             },
             Self::SnapshotStep(_, step) => step.floor(),

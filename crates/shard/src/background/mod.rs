@@ -79,7 +79,12 @@ impl Background {
     }
 
     pub(crate) fn creditors(&self) -> impl Iterator<Item = NodeId> {
-        self.census.creditors()
+        self.census.creditors(true)
+    }
+
+    /// Those of them that have not lost what this node lacks, and so must keep their disks.
+    pub(crate) fn creditors_to_keep(&self) -> impl Iterator<Item = NodeId> {
+        self.census.creditors(false)
     }
 
     /// The nodes that must keep their disks until a laggard has caught up.

@@ -177,30 +177,25 @@ fn a_follower_takes_a_snapshot_although_its_offloaded_values_use_up_the_room()
     cluster.finish()
 }
 
-mod known_issues {
-    use super::*;
-
-    #[test]
-    #[should_panic(expected = "partitions wait for the lost values")]
-    fn mates_that_have_restarted_do_without_values_that_only_a_failing_disk_had() {
-        let mut cluster = written().unwrap();
-        for follower in [NodeId(1), FOLLOWER] {
-            cluster.inflict_for(Harm::StalledDisk.on(follower), 800);
-        }
-        for partition in 0..PARTITIONS {
-            let write = cluster.draw_filling(partition);
-            cluster.start_asking(LEADER, partition, write);
-            cluster.wait(30).unwrap();
-        }
-        cluster.isolate(LEADER);
-        cluster.inflict_for(Harm::PowerCut.on(cluster.all()), 10);
-        cluster.wait(3000).unwrap();
-        cluster.rot_offloaded(LEADER);
-        cluster.heal();
-        cluster.wait(20_000).unwrap();
-        let leaderless = (0..PARTITIONS).filter(|it| cluster.leader(*it).is_none()).count();
-        cluster.wipe(LEADER);
-        cluster.finish().unwrap();
-        assert!(leaderless == 0, "{leaderless} partitions wait for the lost values");
+#[test]
+fn mates_that_have_restarted_do_without_values_that_only_a_failing_disk_had() {
+    let mut cluster = written().unwrap();
+    for follower in [NodeId(1), FOLLOWER] {
+        cluster.inflict_for(Harm::StalledDisk.on(follower), 800);
     }
+    for partition in 0..PARTITIONS {
+        let write = cluster.draw_filling(partition);
+        cluster.start_asking(LEADER, partition, write);
+        cluster.wait(30).unwrap();
+    }
+    cluster.isolate(LEADER);
+    cluster.inflict_for(Harm::PowerCut.on(cluster.all()), 10);
+    cluster.wait(3000).unwrap();
+    cluster.rot_offloaded(LEADER);
+    cluster.heal();
+    cluster.wait(20_000).unwrap();
+    let leaderless = (0..PARTITIONS).filter(|it| cluster.leader(*it).is_none()).count();
+    cluster.wipe(LEADER);
+    cluster.finish().unwrap();
+    assert!(leaderless == 0, "{leaderless} partitions wait for the lost values");
 }
