@@ -142,6 +142,8 @@ A node could distrust itself whenever its keepers turn out to be old. In the fir
 
 ### A true copy meets the other history only after its end
 
+For a chosen name whose other history began with an operator's word, this is [mended](bugs/a-fork-that-went-with-its-name.md#a-history-that-ended-before-they-met). What follows holds for matches, and where no word was given.
+
 1. C is away. A and B write on, and the partition ends.
 2. A and B first go back to before C's last write, and are vouched for.
 

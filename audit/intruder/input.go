@@ -25,7 +25,7 @@ import (
 
 // An administrator may rightly stop nodes with the other methods of the Cluster service.
 var harmless = []protoreflect.Name{"CreateKeyspace", "AddSigningKey", "RetireSigningKey", "ListSigningKeys", "RevokeToken", "ListPartitions",
-	"IdentifyCluster", "ExportPartition", "ExportChanges", "KeepChanges", "MarkRecorder", "TrackRestore", "SealPartitions", "RestorePartition", "ListRecords", "ListCopiedNames", "InspectPartitions", "WriteOffPartition"}
+	"IdentifyCluster", "ExportPartition", "ExportChanges", "KeepChanges", "MarkRecorder", "TrackRestore", "SealPartitions", "RestorePartition", "GetUnsettled", "ListRecords", "ListCopiedNames", "InspectPartitions", "WriteOffPartition"}
 
 var edges = []uint64{0, 0, 1, 1, 2, 3, 255, 1000, 65536, math.MaxInt32, math.MaxUint32,
 	math.MaxInt64 / 1000, math.MaxInt64, math.MaxInt64 + 1, math.MaxUint64 - 1, math.MaxUint64}

@@ -232,7 +232,9 @@ Tokens that had ended, and clients that could stop a node.
 ## Recovery
 
 - [A rewind took two keyspaces from two sides of a restore](keyspaces-on-two-sides-of-a-restore.md), and misjudged what was absent.
-- [`lost restore` can leave half of a trade](half-a-trade-after-a-loss.md). Open.
+- [A node stored a note of the next level before `finalize`](a-note-before-finalize.md).
+- [`lost restore` can leave half of a trade](half-a-trade-after-a-loss.md), with a proof.
+- [Three more things that giving up costs](what-giving-up-costs.md), with their proofs.
 - [A rebuilt directory forgot the names in another location's backup](a-backup-in-another-location.md)
 - [`lost restore` took a live match for one that had ended](a-birth-that-a-slow-clock-dated.md)
 - [A lost zone took a group's unread changes, with no gap](a-lost-zone-left-no-gap.md)

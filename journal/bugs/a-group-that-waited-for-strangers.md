@@ -15,5 +15,5 @@ The command also waited for a node that answers clients and hears no peer, as `b
 We counted such a node as silent, if the change could not reach it from peer to peer. The command then ended 0.4 s after the cut, where a frozen node's status holds it up for 2 s.
 In one run of 13 the links were mended at once, a write to a new partition that the node had led was confirmed, and the group got nothing for 90 s. A loss is worse than the wait, so the fix was taken out.
 
-The cause was [in the fix that stayed](followers-counted-under-another-keyspace.md), and is mended. So is [a way round the gate for new leaders](a-match-born-without-its-feed.md). The fix is therefore back, with its test, `a_node_that_hears_no_peer_holds_up_no_group`.
+The cause was [in the fix that stayed](followers-counted-under-another-keyspace.md), and is mended. So is [a way round the gate for new leaders](a-match-born-without-its-feed.md). The fix is therefore back, with its test, `a_node_that_hears_no_peer_holds_up_no_group_and_leaves_nothing_out`.
 On real nodes we then cut off a node that led 68 partitions of two keyspaces, amid eight creations, added a group, mended the links at once and wrote through that node. In 24 turns the group missed nothing.

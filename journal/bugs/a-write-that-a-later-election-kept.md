@@ -20,4 +20,14 @@ That is as safe as filling a gap: a value that was committed in the floor's ball
 
 **Cost.** None. A write that a deposed leader timed out on now never applies, once a successor has raised its floor.
 
-**What is left.** A candidate of `bf22d2d2` still keeps such an entry. So does any, if the successor died in the one round trip before its floor reached a voter, and `keyspace alter` had seen it lead just then.
+## A successor that died in its first round trip
+
+By reading, any candidate kept such an entry if the successor died before its floor had reached a voter, and `keyspace alter` had seen it lead just then. The simulator showed it, with the floor's messages delayed.
+
+The command went by a count of leaderless replicas. It now asks each node itself, which looks at its replicas of that keyspace until each has been *settled*: led by a node that answers, in an election whose floor it has.
+
+**Test.** `new_groups::its_old_writes_stay_out_although_its_successor_dies_as_the_group_begins`.
+
+**Cost.** Each node reads its table of partitions once for each new group.
+
+**What is left.** A candidate of `bf22d2d2` still keeps such an entry, and such a node can only be asked for its count.

@@ -23,7 +23,8 @@ So one status had `{"_system": 208}` for 200 partitions of `crowd` and 5 of `loc
 
 **Test.** `feeds::a_frozen_node_that_leads_much_of_another_keyspace…` is the table's last row, and passed 10 of 10 with the fix. `altering::tests` has the rule without the race.
 
-**Cost.** Beside a silent node the command again waits for leaderless partitions of the system, and of keyspaces with the same f_d. `leaderless_by_keyspace` can still name the wrong keyspace.
+**Cost.** Beside a silent node the command again waited for leaderless partitions of the system, and of keyspaces with the same f_d.
+It has since stopped going by the census. [Each node looks at its replicas of that keyspace](a-write-that-a-later-election-kept.md#a-successor-that-died-in-its-first-round-trip), and the count for each keyspace is gone.
 
 ## A wrong guess
 

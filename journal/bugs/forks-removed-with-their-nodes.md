@@ -17,6 +17,17 @@
 A later tester cut the zone's power while `drain` waited for its forks. The same command then called the removal safe, since only nodes that answered were asked.
 
 The catalog now keeps each draining node's last word, from level 5 on. Memory in the command would not have reached `remove`, and refusing for every silent node would keep dead hosts for good.
-An `undrain` forgets the word, which is the way out if the disk is gone. The test is `a_zone_that_falls_silent_with_forks_is_removed_only_by_a_new_drain`.
 
-**What is left.** Nobody knows of the forks of a node that is silent throughout its drain.
+## A node that was silent before its drain
+
+**Who found it.** A review. Only a drain took a node's word, so one that had died before it began had none.
+
+**Fix.** Each node now keeps its own word in the catalog, as soon as it has had a fork for a second. `undrain` no longer forgets it, since an operator may call a drain off for any reason. `drain --accept-loss` does.
+
+**Test.** `a_zone_that_falls_silent_with_forks_is_removed_only_if_their_loss_is_accepted`. It takes the place of one in which the zone died during its drain, and which a second drain ended.
+
+**Cost.** A change of the catalog when a node gets its first fork, and when it loses its last.
+
+**What is left, and why.** A host dies, and an operator then vouches for its mates or restores a zone. In one history its disk has nothing that the partitions lack, and in the other it has, and would fork if it started.
+It has sent nothing since, so no node can tell them apart. To refuse in both is to ask for `--accept-loss` at the removal of every dead host, which is the usual repair, and the flag would soon be given unread.
+The operator's word has accepted that loss already, and `remove` deletes nothing on the host's disk.

@@ -1,22 +1,35 @@
 # `lost restore` can leave half of a trade
 
-**Who found it.** A review. It is open, and this argument has had no second reader.
+**Who found it.** A review. It is open.
 
 **How it shows.** Ada, in zone Z, gives Bob her sword after the last backup, or in the moment that the recorder has yet to get. Z is destroyed. After `lost restore` both have the sword, and the command names the trade.
 
-**Why no recovery can mend it.** Both are in a keyspace with f_z = 0. Z is cut off just after the trade, and then destroyed. Take two histories, in which Ada's backup has a sword.
+## The first argument did not hold
 
-1. The trade takes that sword.
-2. The trade takes that sword, and during the cut she buys another, under the same key.
+It took two histories that differ in a write of Ada's *after* the trade. A model that had not written it found that this shows only that a write is lost, which P96 allows. Her backup with the trade applied is a true past state in both.
+So storing each part with its partners would have mended both histories. What stands in the way is a write *before* the trade.
 
-Nothing that is left differs, so any state that the command makes lacks a confirmed write in one of them. P96 allows that. It could still make the trade whole or absent, in three ways:
+## The proof
 
-| way | what stands against it |
+Both are in a keyspace with f_z = 0, so Z confirms Ada's plain writes alone (P37). Her backup has a potion, a shield and no gold. Take two histories:
+
+1. She sells the potion for 100 gold, in one plain write. She then pays Bob the 100, in a trade. He spends them.
+2. The same, but she sells the shield.
+
+Z is destroyed before a recorder has the sale. Let the trade's parts even be stored in every zone: what is left is the same in both. A recovery can give her four things.
+
+| state | why it is wrong |
 |---|---|
-| Undo Bob's part | He may have sold the sword since. Undoing that too loses confirmed writes of partitions that were never lost, against P1 and P96 |
-| Store Ada's part with Bob's, and apply it to her backup | It was made for a state that is gone. If a lost write had earned the gold that it spends, she is left with less than none, which no history had. Each trade would also store every part in each other zone, for as long as any backup is kept |
-| Refuse to restore her | Her partition then serves nothing, and half of the trade is still all there is |
+| The backup, with Bob as he is | The trade is half applied |
+| The backup, with Bob taken back too | That loses confirmed writes of partitions that were never lost, and of all who have traded with them since (P1, P96) |
+| The backup with the trade | She has less than no gold, which no history had |
+| The backup with the trade and one of the sales | It is a guess, and wrong in one of the two |
 
-**What was tried.** Nothing was built. A partner that still holds its keys [finishes the trade](../../docs/running/lost-zone.md), and a keyspace with f_z = 1 loses no part.
+The information could only have left Z if the trade had waited for all her earlier writes to leave it, and for those of everyone she had traded with inside Z. That is what f_z = 1 does, and such a keyspace loses no part.
+
+**Refusing in both** is what the command does. It names each trade that it may cut, changes nothing, and leaves her partition refusing until the operator adds `--confirm`. To refuse even then would keep her closed for good, with half of the trade still all there is.
+
+**What could still be had.** If a partner stored her part and the version that it applied to, a trade with no lost write before it could be finished. That costs every trade's record the size of all its parts, for as long as any backup is kept, and closes only some cases. It was not built.
+A partner that still holds its keys [finishes the trade](../../docs/running/lost-zone.md) today.
 
 **Test.** `rolled::open_bug_a_trade_stays_whole_although_one_part_was_lost_unsaved`, an expected failure.

@@ -16,6 +16,14 @@ Another tester found the same for chosen names that had been deleted or erased i
 
 **Cost.** Each such match leaves an entry and tombstones for good, as a restored one does. A zone that comes back keeps forks of them, also of those that are over.
 
+## A recovery that never ended
+
+That fix caused this, and a tester found it. Once the surviving nodes had forgotten any matches that ended at about the same time, `lost restore` failed at each run, and never printed its losses.
+Such a node joins a name only if the registry lists it and has tracked it, and a rebuilt registry has tracked no older name. But no rebuilding loads a creation that has yet to be confirmed, so such an entry now counts as tracked.
+
+Nodes of `bf22d2d2` refuse all this, so below level 5 the command leaves the matches that are over, and says so. A failure no longer ends the run: it is a warning, and the exit code is 4.
+The test is `it_is_told_although_the_other_nodes_have_forgotten_matches_that_ended_at_that_time`.
+
 ## What is left
 
 A match that was born in the last half second, or while the zone was cut off, is named nowhere else. A consumer in that zone may have its records all the same.

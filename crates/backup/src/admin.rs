@@ -11,8 +11,8 @@ use edgeward_client::api::inspect_partitions_response::Record;
 use edgeward_client::api::list_partitions_response::Entry;
 use edgeward_client::api::{
     ExportPartitionRequest, ExportPartitionResponse, GetStatusRequest, IdentifyClusterRequest,
-    Item, Keyspace, ListKeyspacesRequest, ListPartitionsRequest, ListPartitionsResponse,
-    TrackRestoreRequest,
+    IdentifyClusterResponse, Item, Keyspace, ListKeyspacesRequest, ListPartitionsRequest,
+    ListPartitionsResponse, TrackRestoreRequest,
 };
 use edgeward_client::{Client, ClusterClient, Error, Fate, Reason};
 use edgeward_store::Level;
@@ -129,8 +129,12 @@ impl Admin {
 
     /// What tells the cluster from any other of the same name. It needs admin access to `keyspace`.
     pub async fn cluster_id(&self, keyspace: &str) -> Result<String, Error> {
+        Ok(self.identify(keyspace).await?.id)
+    }
+
+    pub(crate) async fn identify(&self, keyspace: &str) -> Result<IdentifyClusterResponse, Error> {
         let request = IdentifyClusterRequest { keyspace: keyspace.into() };
-        Ok(self.call(async |mut it| it.identify_cluster(request.clone()).await).await?.id)
+        self.call(async |mut it| it.identify_cluster(request.clone()).await).await
     }
 
     /// The level that a node knows of. The cluster's is no lower.

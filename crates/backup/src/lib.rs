@@ -106,5 +106,6 @@ pub use take::take;
 pub use target::{Restored, Target};
 pub use trail::Trail;
 pub use unserved::find_unserved;
+pub use untold::Untold;
 pub use upkeep::Kept;
 pub use vanished::find_vanished;

@@ -48,6 +48,8 @@ pub struct Risks {
     pub unasked: Vec<String>,
     /// The partitions that have had more partners since the images than they remember.
     pub forgetful: Vec<String>,
+    /// What a feed's consumers may go on keeping.
+    pub untold: crate::Untold,
 }
 
 impl<'a> Partners<'a> {
@@ -93,7 +95,7 @@ impl<'a> Partners<'a> {
                 Err(error) => unasked.push(format!("{} ({error:#})", inquiry.keyspace)),
             }
         }
-        Risks { named: self.risks, unasked, forgetful: self.forgetful }
+        Risks { named: self.risks, unasked, forgetful: self.forgetful, ..Risks::default() }
     }
 
     /// Returns those that may be alive, and have not answered.

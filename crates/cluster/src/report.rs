@@ -198,8 +198,6 @@ pub struct Slack {
     pub hears_nobody: bool,
     /// Whether any of its partitions has no election quorum that is up.
     pub lacks_quorum: bool,
-    /// [`AtRisk::leaderless`], for each edition that has any.
-    pub leaderless_in: BTreeMap<String, u64>,
     /// What it hears of its zone, against what it does not.
     pub zone_heard: Option<Ordering>,
 }

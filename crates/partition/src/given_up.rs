@@ -10,11 +10,11 @@
 //! No replica can infer that it has been saved: only the recovery that read it [says so](Mark::Salvaged).
 
 use edgeward_cluster::{Event, View, may_lack_catalog, timeouts};
-use edgeward_paxos::{Floor, Intents, Message, Slot};
+use edgeward_paxos::{Ballot, Floor, Intents, Message, Slot};
 use edgeward_schema::creation::may_span_loss;
 use edgeward_schema::issued::is_registry;
 use edgeward_schema::{Descriptor, Note, SYSTEM_KEYSPACE, SnapshotStep};
-use edgeward_store::{Command, Stage};
+use edgeward_store::{Command, Stage, Version};
 
 use crate::core::Core;
 use crate::effect::Effect;
@@ -42,8 +42,12 @@ pub(crate) fn ending<'a>(input: &'a Input, core: &Core) -> Option<&'a Floor> {
 #[cold]
 pub(crate) fn on_ending(floor: &Floor, role: &mut Role, core: &mut Core, env: &mut Env) {
     let view = env.view();
-    let was_lost = follows_write_off(floor, core.intents().floor());
-    let is_in_question = was_lost || may_lack_catalog(view) || fence(core, view).is_some();
+    let own = (core.intents().floor().ballot, core.descriptor().version);
+    // A copy that is forked for now would not check the floor's ancestry.
+    let was_lost = follows_write_off(floor, own, view) || core.replica().acceptor().refutes(floor);
+    let has_leapt = has_leapt(floor, own);
+    let is_in_question =
+        was_lost || has_leapt || may_lack_catalog(view) || fence(core, view).is_some();
     let is_settled = core.replica().acceptor().is_forked() || core.content().has(Mark::Salvaged);
     if !is_in_question || is_settled || !is_clients(core) {
         return;
@@ -53,6 +57,7 @@ pub(crate) fn on_ending(floor: &Floor, role: &mut Role, core: &mut Core, env: &m
     if core.log().matched() == Slot(0) {
         return;
     }
+    core.content_mut().0.set(Mark::EndedLongAgo, has_leapt);
     let verdict = if was_lost { Verdict::Keep } else { judge(core, env) };
     match verdict {
         Verdict::Keep => core.replica_mut().fork(env.outbox()),
@@ -63,12 +68,17 @@ pub(crate) fn on_ending(floor: &Floor, role: &mut Role, core: &mut Core, env: &m
     carry_out(verdict, role, core, env);
 }
 
-/// Only the tombstone of a write-off and the generation after that name the loss. Later ones still have its leap in their versions.
-fn follows_write_off(floor: &Floor, own: &Floor) -> bool {
-    let (later, first) = (Descriptor::of(floor), Descriptor::of(own).version);
+/// Only the tombstone of a write-off and the generation after that name the loss. Later ones still have its leap in their
+/// versions. A restore makes such a leap too, but leaves no fence. `own` is a ballot and the first version of the copy.
+fn follows_write_off(floor: &Floor, own: (Ballot, Version), view: View) -> bool {
+    let later = Descriptor::of(floor);
     later.lost_with.is_some()
-        || floor.ballot.generation - own.ballot.generation > 2
-            && may_span_loss(first, later.version)
+        || has_leapt(floor, own) && view.catalog().latest_fence(later.keyspace) > 0
+}
+
+fn has_leapt(floor: &Floor, (own, first): (Ballot, Version)) -> bool {
+    floor.ballot.generation.saturating_sub(own.generation) > 2
+        && may_span_loss(first, Descriptor::of(floor).version)
 }
 
 /// Must come before the replay is finished, which would drop a copy that has yet to be judged.
@@ -77,7 +87,7 @@ pub(crate) fn on_start(core: &mut Core, env: &mut Env) {
     let is_unjudged = has_ended && !core.replica().acceptor().is_forked();
     if is_unjudged && core.log().matched() > Slot(0) && is_clients(core) {
         fork_for_now(core);
-        core.content_mut().0.set(Mark::EndedBeforeStart, true);
+        core.content_mut().0.set(Mark::EndedLongAgo, true);
         env.wake_now();
     }
 }
@@ -86,7 +96,11 @@ pub(crate) fn on_start(core: &mut Core, env: &mut Env) {
 #[inline]
 pub(crate) fn review(role: &mut Role, core: &mut Core, env: &mut Env) {
     if core.content().has(Mark::MayBeGivenUp) {
-        let was_lost = core.descriptor().lost_with.is_some();
+        // Its first version went with its floor.
+        let is_long_ago = core.content().has(Mark::EndedLongAgo);
+        let floor = core.intents().floor();
+        let own = (if is_long_ago { core.log().stamp() } else { floor.ballot }, Version(0));
+        let was_lost = follows_write_off(floor, own, env.view());
         let verdict = if was_lost { Verdict::Keep } else { judge(core, env) };
         if verdict == Verdict::Keep {
             core.replica_mut().confirm_fork(env.outbox());
@@ -110,9 +124,9 @@ pub(crate) fn on_salvaged(core: &mut Core, env: &mut Env) {
 fn judge(core: &mut Core, env: &mut Env) -> Verdict {
     let view = env.view();
     let fence = fence(core, view);
-    // The peer that had the newer catalog was heard by an earlier run, and this node's zone may lack it too.
+    // The peer that had the newer catalog may have been heard by an earlier run, and this node's zone may lack it too.
     let may_lack_fence = may_lack_catalog(view)
-        || core.content().has(Mark::EndedBeforeStart) && !view.marks().has_heard_keepers();
+        || core.content().has(Mark::EndedLongAgo) && !view.marks().has_heard_keepers();
     let is_over =
         core.descriptor().issued_name().is_some_and(|it| it.ends_ms() <= view.surely_past_ms());
     if is_over || fence.is_none() && !may_lack_fence {

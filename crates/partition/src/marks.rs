@@ -22,8 +22,8 @@ pub(crate) enum Mark {
     Unsaved = 256,
     /// It has been seen to have a timer, which only a leader lends.
     HasTimers = 512,
-    /// An earlier run heard of its generation's end, and did not judge it.
-    EndedBeforeStart = 1024,
+    /// An earlier run heard of its generation's end, or its name has had several since. No peer need have told of the fence.
+    EndedLongAgo = 1024,
 }
 
 #[derive(Clone, Copy, Default)]

@@ -1,7 +1,7 @@
 //! What a shard sees of a partition when it counts it, and whether one partition can stand for many.
 
 use edgeward_cluster::{View, is_about_to_go};
-use edgeward_paxos::{Configuration, Leader, Member};
+use edgeward_paxos::{Ballot, Configuration, Leader, Member};
 use edgeward_schema::issued::is_registry;
 use edgeward_topology::NodeId;
 
@@ -106,6 +106,24 @@ impl<'a> Survey<'a> {
             Some(leading) => leading.needs_review(self.core, view),
             None => Situation::of(self.core, view).trouble() != Trouble::None,
         }
+    }
+
+    /// Whether it could yet commit what a `silent` or a deposed leader has proposed. Only the floor of a later election
+    /// keeps the next one from proposing that again.
+    pub fn is_unsettled(self, silent: &[NodeId], view: View) -> bool {
+        let (core, promised) = (self.core, self.core.promised());
+        if !core.holds_data(view.me()) || core.replica().acceptor().is_forked() {
+            return false;
+        }
+        let known = core.known_leader().filter(|it| it.ballot >= promised);
+        let own = self.role.leading().map(|_| (view.me(), core.leader().ballot()));
+        let Some((leader, ballot)) = own.or(known.map(|it| (it.member, it.ballot))) else {
+            let mut members = core.intents().live().flat_map(Configuration::members);
+            return members.any(|it| silent.contains(&it.node))
+                && (silent.contains(&promised.candidate.node)
+                    || Situation::of(core, view).trouble().needs_leader());
+        };
+        silent.contains(&leader.node) || core.intents().floor().ballot < Ballot { hop: 0, ..ballot }
     }
 
     /// Whether it is led here, and has committed all its slots.

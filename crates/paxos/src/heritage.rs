@@ -7,6 +7,7 @@
 //! A group goes on from old disks only by an operator's word. **So the first election after a word is remembered however many
 //! follow.** Once there have been too many words for that, those after the first are forgotten, and a replica from among
 //! them is forked in doubt. One from before the first needs no other, since every later leader inherited all of that.
+//! Such a history may end before a true copy meets it, so its name's later generations [go on bearing it](Ancestry::bequest).
 
 use std::collections::BTreeSet;
 
@@ -30,7 +31,7 @@ pub(crate) struct Heritage {
 }
 
 /// A floor's own heritage, after those of the first floors of the last few elections.
-/// It is empty in a first floor, and in one from disk format 9.
+/// It is empty in a name's first floor, and in one from disk format 9.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Ancestry(ThinVec<Ancestor>);
 
@@ -68,6 +69,10 @@ impl Ancestor {
         (through == Slot(u64::MAX) && digest != Digest::default()).then_some(Word(digest))
     }
 
+    fn is_bare_marker(&self) -> bool {
+        self.heritage.through == Slot(u64::MAX) && self.word().is_none()
+    }
+
     fn election(&self) -> Ballot {
         Ballot { hop: 0, ..self.heritage.ballot }
     }
@@ -97,6 +102,25 @@ impl Ancestry {
         self.0.is_empty()
     }
 
+    fn has_word(&self) -> bool {
+        self.0.iter().any(|it| it.word().is_some())
+    }
+
+    /// That of the `first` floor of a later generation. It is empty unless an operator's word has led to this one.
+    pub fn bequest(&self, first: Ballot) -> Self {
+        if !self.has_word() {
+            return Self::default();
+        }
+        // Nothing is known of the configurations since the last floor.
+        let end = Ancestor { passed: u64::MAX, ..Ancestor::marker(first, None) };
+        let mut all = self.0.clone();
+        if all.last().is_some_and(Ancestor::is_bare_marker) {
+            all.pop();
+        }
+        all.push(end);
+        Self(all)
+    }
+
     /// That of the floor after the one of ballot `own`, which collects intents with the `passed` configurations.
     pub(crate) fn then<'a>(
         &self,
@@ -106,7 +130,9 @@ impl Ancestry {
         word: Option<Word>,
     ) -> Self {
         // The directory vouches for a first leader. Leaving it out spares most replicas an allocation.
-        if (heritage.ballot.round, heritage.ballot.hop, heritage.through) == (1, 0, Slot(0)) {
+        let is_first =
+            (heritage.ballot.round, heritage.ballot.hop, heritage.through) == (1, 0, Slot(0));
+        if is_first && !self.has_word() {
             return Self::default();
         }
         let mut next = Ancestor { heritage, passed: passed.fold(0, |set, it| set | bits(it)) };
@@ -163,7 +189,7 @@ impl Ancestry {
 
     /// Whether a leader that proposed `values` after the prefix of its `log` would lack slots that its floor had.
     pub(crate) fn would_be_lost(&self, log: &Log, values: &[Value]) -> bool {
-        let own = self.0.last().map(|it| it.heritage);
+        let own = self.0.last().filter(|it| !it.is_bare_marker()).map(|it| it.heritage);
         own.filter(|own| own.through >= log.commit()).is_some_and(|own| {
             let values = values.get(..own.through.since(log.commit()));
             values.is_none_or(|values| Heritage::new(own.ballot, log, values) != own)

@@ -35,7 +35,7 @@ const RETURNED: &str = "returned/";
 const NEVER_LEFT: &str = "never left";
 /// With a node's number after it, the extra which says that it was added, and has yet to run.
 const EXPECTED: &str = "expected/";
-/// With a node's number after it, the extra which says that it had forks when its drain last heard it.
+/// With a node's number after it, the extra which says that it had forks when it last said.
 const FORKED: &str = "forked/";
 /// From level 5, the extra which has the two layout versions before the present one, or bounds for them.
 const LAYOUTS: &str = "layouts/";
@@ -556,6 +556,12 @@ impl Catalog {
     pub fn restored(&self) -> impl Iterator<Item = (&str, Restore)> {
         let extras = self.extras.range::<str, _>((Bound::Included(RESTORED), Bound::Unbounded));
         extras.map_while(|(key, value)| Some((key.strip_prefix(RESTORED)?, decode(value).ok()?)))
+    }
+
+    /// Each name that has had an edition dropped, with the last time at which that was done.
+    pub fn dropped_ms(&self) -> impl Iterator<Item = (&str, u64)> {
+        let names = self.extras.keys().filter_map(|it| it.strip_prefix(DROPPED));
+        names.filter_map(|name| Some((name, self.legacy(name)?.until_ms)))
     }
 
     /// The editions of one restore, which all have the same number.

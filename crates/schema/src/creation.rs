@@ -165,7 +165,15 @@ impl Entry {
             is_tentative: false,
             ..Descriptor::of(floor)
         };
-        Self::tombstone(floor.ballot, &next)
+        let bears_ancestry = state.level() >= Level::FIFTH;
+        Self::tombstone(floor.ballot, &next).following(Some(floor).filter(|_| bears_ancestry))
+    }
+
+    /// The same entry, with what the `last` floor of an earlier generation hands down.
+    fn following(mut self, last: Option<&Floor>) -> Self {
+        self.floor.ancestry =
+            last.map(|it| it.ancestry.bequest(self.floor.ballot)).unwrap_or_default();
+        self
     }
 
     /// The value that the directory holds.
@@ -255,7 +263,10 @@ impl Update {
             ancestry: Default::default(),
         };
         let test = if tombstone.is_some() { is_below(ballot) } else { Test::Absent };
-        Self::put(Entry { floor, leader, created_ms: Some(now_ms) }, Some(test))
+        Self::put(
+            Entry { floor, leader, created_ms: Some(now_ms) }.following(tombstone),
+            Some(test),
+        )
     }
 
     /// Begins an issued name, led by that run of `leader` from the start. The floor may be given to the members
@@ -296,7 +307,8 @@ impl Update {
     pub fn cancel(first: &Entry) -> Self {
         let ballot = first.floor.ballot;
         assert!(first.created_ms.is_some() && ballot.round == 0, "only a creation is cancelled");
-        let mut entry = Entry::tombstone(ballot, &Descriptor::of(&first.floor));
+        let mut entry =
+            Entry::tombstone(ballot, &Descriptor::of(&first.floor)).following(Some(&first.floor));
         entry.floor.leftovers = first.floor.configuration.members().into();
         Self::put(entry, Some(is_below(published_rank(ballot))))
     }
@@ -308,7 +320,7 @@ impl Update {
         let mut next = tombstone.map_or_else(|| Descriptor::new(address), Descriptor::of);
         next.retention.refuse(id.issued_ms()..id.issued_ms() + 1, now_ms);
         let test = if tombstone.is_some() { is_below(ballot) } else { Test::Absent };
-        Self::put(Entry::tombstone(ballot, &next), Some(test))
+        Self::put(Entry::tombstone(ballot, &next).following(tombstone), Some(test))
     }
 
     /// Ends the generation of `floor`, if its `state` is frozen. Before that, a leader that is cut off

@@ -154,6 +154,8 @@ pub enum Operation {
     /// A driver gives it to `edgeward_nearby`, which answers with [`Answer::Recent`]. A node never passes it on,
     /// and heeds no age: if it leads and has the version, it answers like a `Read` but asks no quorum.
     Recent(Box<Recent>),
+    /// Like `Records`, for the replicas that could yet commit what a `silent` or a deposed leader has proposed.
+    Unsettled { start: u32, silent: Box<[NodeId]> },
 }
 
 /// A read whose answer may be old.

@@ -405,6 +405,13 @@ impl Cluster {
         self.publish(catalog)
     }
 
+    /// Has the free names in a partition's keyspace begin at the time, as a whole restore does.
+    pub fn raise_first_version(&mut self, partition: usize) -> Result<(), Violation> {
+        let mut catalog = self.catalog.clone();
+        catalog.raise_first_version(self.address(partition).keyspace(), self.unix_ms() * 1000);
+        self.publish(catalog)
+    }
+
     /// Upgrades every node, and raises the level.
     pub fn finalize(&mut self, level: edgeward_store::Level) -> Result<(), Violation> {
         self.upgrade_nodes()?;

@@ -714,7 +714,7 @@ func (x InspectPartitionsResponse_Health) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use InspectPartitionsResponse_Health.Descriptor instead.
 func (InspectPartitionsResponse_Health) EnumDescriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{73, 0}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{75, 0}
 }
 
 // Asks for the topology.
@@ -2470,8 +2470,6 @@ type Stats struct {
 	Tombstones uint64 `protobuf:"varint,4,opt,name=tombstones,proto3" json:"tombstones,omitempty"`
 	// Replicas whose leader is down, or is still unknown five seconds after a move or a creation.
 	Leaderless uint64 `protobuf:"varint,5,opt,name=leaderless,proto3" json:"leaderless,omitempty"`
-	// The same for each keyspace that has any.
-	LeaderlessByKeyspace map[string]uint64 `protobuf:"bytes,31,rep,name=leaderless_by_keyspace,json=leaderlessByKeyspace,proto3" json:"leaderless_by_keyspace,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// Partitions that it leads with a member down, or not yet filled. After a move or a creation that
 	// lost no member, the new members have five seconds to fill before the partition counts.
 	ShortOfReplicas uint64 `protobuf:"varint,6,opt,name=short_of_replicas,json=shortOfReplicas,proto3" json:"short_of_replicas,omitempty"`
@@ -2574,13 +2572,6 @@ func (x *Stats) GetLeaderless() uint64 {
 		return x.Leaderless
 	}
 	return 0
-}
-
-func (x *Stats) GetLeaderlessByKeyspace() map[string]uint64 {
-	if x != nil {
-		return x.LeaderlessByKeyspace
-	}
-	return nil
 }
 
 func (x *Stats) GetShortOfReplicas() uint64 {
@@ -3084,9 +3075,11 @@ func (x *TopologyFile) GetCatalogVersion() uint64 {
 
 // Changes whether some nodes take partitions.
 type SetNodeStateRequest struct {
-	state         protoimpl.MessageState    `protogen:"open.v1"`
-	Nodes         []uint32                  `protobuf:"varint,1,rep,packed,name=nodes,proto3" json:"nodes,omitempty"`
-	State         SetNodeStateRequest_State `protobuf:"varint,2,opt,name=state,proto3,enum=edgeward.v1.SetNodeStateRequest_State" json:"state,omitempty"`
+	state protoimpl.MessageState    `protogen:"open.v1"`
+	Nodes []uint32                  `protobuf:"varint,1,rep,packed,name=nodes,proto3" json:"nodes,omitempty"`
+	State SetNodeStateRequest_State `protobuf:"varint,2,opt,name=state,proto3,enum=edgeward.v1.SetNodeStateRequest_State" json:"state,omitempty"`
+	// Forgets that these nodes had forked replicas when they last said. One that runs says so again.
+	AcceptLoss    bool `protobuf:"varint,3,opt,name=accept_loss,json=acceptLoss,proto3" json:"accept_loss,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3133,6 +3126,13 @@ func (x *SetNodeStateRequest) GetState() SetNodeStateRequest_State {
 		return x.State
 	}
 	return SetNodeStateRequest_STATE_UNSPECIFIED
+}
+
+func (x *SetNodeStateRequest) GetAcceptLoss() bool {
+	if x != nil {
+		return x.AcceptLoss
+	}
+	return false
 }
 
 // Asks what relies on some nodes. Partitions that are found to be lagging are woken.
@@ -3733,7 +3733,9 @@ func (x *IdentifyClusterRequest) GetKeyspace() string {
 type IdentifyClusterResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// 16 hexadecimal digits.
-	Id            string `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Id string `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	// When an edition was last dropped, for each name that the caller may read and that has had one dropped.
+	DroppedMs     map[string]uint64 `protobuf:"bytes,2,rep,name=dropped_ms,json=droppedMs,proto3" json:"dropped_ms,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3773,6 +3775,13 @@ func (x *IdentifyClusterResponse) GetId() string {
 		return x.Id
 	}
 	return ""
+}
+
+func (x *IdentifyClusterResponse) GetDroppedMs() map[string]uint64 {
+	if x != nil {
+		return x.DroppedMs
+	}
+	return nil
 }
 
 // What a backup keeps of a partition besides its keys.
@@ -5615,6 +5624,105 @@ func (x *RestorePartitionResponse) GetTrades() *TradeRecord {
 	return nil
 }
 
+// Asks one node about the leaders of its replicas.
+type GetUnsettledRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Keyspace      string                 `protobuf:"bytes,1,opt,name=keyspace,proto3" json:"keyspace,omitempty"`
+	SilentNodes   []uint32               `protobuf:"varint,2,rep,packed,name=silent_nodes,json=silentNodes,proto3" json:"silent_nodes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetUnsettledRequest) Reset() {
+	*x = GetUnsettledRequest{}
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[67]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetUnsettledRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetUnsettledRequest) ProtoMessage() {}
+
+func (x *GetUnsettledRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[67]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetUnsettledRequest.ProtoReflect.Descriptor instead.
+func (*GetUnsettledRequest) Descriptor() ([]byte, []int) {
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{67}
+}
+
+func (x *GetUnsettledRequest) GetKeyspace() string {
+	if x != nil {
+		return x.Keyspace
+	}
+	return ""
+}
+
+func (x *GetUnsettledRequest) GetSilentNodes() []uint32 {
+	if x != nil {
+		return x.SilentNodes
+	}
+	return nil
+}
+
+// The outcome of a wait of a few seconds at most.
+type GetUnsettledResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Absent if each replica has been settled at some time since the call began.
+	Partition     []byte `protobuf:"bytes,1,opt,name=partition,proto3,oneof" json:"partition,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetUnsettledResponse) Reset() {
+	*x = GetUnsettledResponse{}
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[68]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetUnsettledResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetUnsettledResponse) ProtoMessage() {}
+
+func (x *GetUnsettledResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[68]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetUnsettledResponse.ProtoReflect.Descriptor instead.
+func (*GetUnsettledResponse) Descriptor() ([]byte, []int) {
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{68}
+}
+
+func (x *GetUnsettledResponse) GetPartition() []byte {
+	if x != nil {
+		return x.Partition
+	}
+	return nil
+}
+
 // Asks one node which partitions it knows.
 type ListRecordsRequest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -5631,7 +5739,7 @@ type ListRecordsRequest struct {
 
 func (x *ListRecordsRequest) Reset() {
 	*x = ListRecordsRequest{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[67]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5643,7 +5751,7 @@ func (x *ListRecordsRequest) String() string {
 func (*ListRecordsRequest) ProtoMessage() {}
 
 func (x *ListRecordsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[67]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5656,7 +5764,7 @@ func (x *ListRecordsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRecordsRequest.ProtoReflect.Descriptor instead.
 func (*ListRecordsRequest) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{67}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *ListRecordsRequest) GetKeyspace() string {
@@ -5702,7 +5810,7 @@ type ListRecordsResponse struct {
 
 func (x *ListRecordsResponse) Reset() {
 	*x = ListRecordsResponse{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[68]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5714,7 +5822,7 @@ func (x *ListRecordsResponse) String() string {
 func (*ListRecordsResponse) ProtoMessage() {}
 
 func (x *ListRecordsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[68]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5727,7 +5835,7 @@ func (x *ListRecordsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRecordsResponse.ProtoReflect.Descriptor instead.
 func (*ListRecordsResponse) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{68}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *ListRecordsResponse) GetPartitions() [][]byte {
@@ -5766,7 +5874,7 @@ type ListCopiedNamesRequest struct {
 
 func (x *ListCopiedNamesRequest) Reset() {
 	*x = ListCopiedNamesRequest{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[69]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5778,7 +5886,7 @@ func (x *ListCopiedNamesRequest) String() string {
 func (*ListCopiedNamesRequest) ProtoMessage() {}
 
 func (x *ListCopiedNamesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[69]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5791,7 +5899,7 @@ func (x *ListCopiedNamesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCopiedNamesRequest.ProtoReflect.Descriptor instead.
 func (*ListCopiedNamesRequest) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{69}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *ListCopiedNamesRequest) GetKeyspace() string {
@@ -5831,7 +5939,7 @@ type CopiedName struct {
 
 func (x *CopiedName) Reset() {
 	*x = CopiedName{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[70]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5843,7 +5951,7 @@ func (x *CopiedName) String() string {
 func (*CopiedName) ProtoMessage() {}
 
 func (x *CopiedName) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[70]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5856,7 +5964,7 @@ func (x *CopiedName) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopiedName.ProtoReflect.Descriptor instead.
 func (*CopiedName) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{70}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *CopiedName) GetId() []byte {
@@ -5899,7 +6007,7 @@ type ListCopiedNamesResponse struct {
 
 func (x *ListCopiedNamesResponse) Reset() {
 	*x = ListCopiedNamesResponse{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[71]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5911,7 +6019,7 @@ func (x *ListCopiedNamesResponse) String() string {
 func (*ListCopiedNamesResponse) ProtoMessage() {}
 
 func (x *ListCopiedNamesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[71]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5924,7 +6032,7 @@ func (x *ListCopiedNamesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCopiedNamesResponse.ProtoReflect.Descriptor instead.
 func (*ListCopiedNamesResponse) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{71}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *ListCopiedNamesResponse) GetNames() []*CopiedName {
@@ -5968,7 +6076,7 @@ type InspectPartitionsRequest struct {
 
 func (x *InspectPartitionsRequest) Reset() {
 	*x = InspectPartitionsRequest{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[72]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5980,7 +6088,7 @@ func (x *InspectPartitionsRequest) String() string {
 func (*InspectPartitionsRequest) ProtoMessage() {}
 
 func (x *InspectPartitionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[72]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5993,7 +6101,7 @@ func (x *InspectPartitionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectPartitionsRequest.ProtoReflect.Descriptor instead.
 func (*InspectPartitionsRequest) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{72}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *InspectPartitionsRequest) GetKeyspace() string {
@@ -6072,7 +6180,7 @@ type InspectPartitionsResponse struct {
 
 func (x *InspectPartitionsResponse) Reset() {
 	*x = InspectPartitionsResponse{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[73]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6084,7 +6192,7 @@ func (x *InspectPartitionsResponse) String() string {
 func (*InspectPartitionsResponse) ProtoMessage() {}
 
 func (x *InspectPartitionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[73]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6097,7 +6205,7 @@ func (x *InspectPartitionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectPartitionsResponse.ProtoReflect.Descriptor instead.
 func (*InspectPartitionsResponse) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{73}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *InspectPartitionsResponse) GetRecords() []*InspectPartitionsResponse_Record {
@@ -6150,7 +6258,7 @@ type FenceZoneRequest struct {
 
 func (x *FenceZoneRequest) Reset() {
 	*x = FenceZoneRequest{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[74]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6162,7 +6270,7 @@ func (x *FenceZoneRequest) String() string {
 func (*FenceZoneRequest) ProtoMessage() {}
 
 func (x *FenceZoneRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[74]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6175,7 +6283,7 @@ func (x *FenceZoneRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FenceZoneRequest.ProtoReflect.Descriptor instead.
 func (*FenceZoneRequest) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{74}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *FenceZoneRequest) GetKeyspace() string {
@@ -6210,7 +6318,7 @@ type FenceZoneResponse struct {
 
 func (x *FenceZoneResponse) Reset() {
 	*x = FenceZoneResponse{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[75]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6222,7 +6330,7 @@ func (x *FenceZoneResponse) String() string {
 func (*FenceZoneResponse) ProtoMessage() {}
 
 func (x *FenceZoneResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[75]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6235,7 +6343,7 @@ func (x *FenceZoneResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FenceZoneResponse.ProtoReflect.Descriptor instead.
 func (*FenceZoneResponse) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{75}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *FenceZoneResponse) GetCatalogVersion() uint64 {
@@ -6266,7 +6374,7 @@ type WriteOffPartitionRequest struct {
 
 func (x *WriteOffPartitionRequest) Reset() {
 	*x = WriteOffPartitionRequest{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[76]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6278,7 +6386,7 @@ func (x *WriteOffPartitionRequest) String() string {
 func (*WriteOffPartitionRequest) ProtoMessage() {}
 
 func (x *WriteOffPartitionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[76]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6291,7 +6399,7 @@ func (x *WriteOffPartitionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteOffPartitionRequest.ProtoReflect.Descriptor instead.
 func (*WriteOffPartitionRequest) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{76}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *WriteOffPartitionRequest) GetKeyspace() string {
@@ -6354,7 +6462,7 @@ type WriteOffPartitionResponse struct {
 
 func (x *WriteOffPartitionResponse) Reset() {
 	*x = WriteOffPartitionResponse{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[77]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6366,7 +6474,7 @@ func (x *WriteOffPartitionResponse) String() string {
 func (*WriteOffPartitionResponse) ProtoMessage() {}
 
 func (x *WriteOffPartitionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[77]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6379,7 +6487,7 @@ func (x *WriteOffPartitionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteOffPartitionResponse.ProtoReflect.Descriptor instead.
 func (*WriteOffPartitionResponse) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{77}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *WriteOffPartitionResponse) GetWrittenOff() bool {
@@ -6410,7 +6518,7 @@ type RefoundDirectoryRequest struct {
 
 func (x *RefoundDirectoryRequest) Reset() {
 	*x = RefoundDirectoryRequest{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[78]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6422,7 +6530,7 @@ func (x *RefoundDirectoryRequest) String() string {
 func (*RefoundDirectoryRequest) ProtoMessage() {}
 
 func (x *RefoundDirectoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[78]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6435,7 +6543,7 @@ func (x *RefoundDirectoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefoundDirectoryRequest.ProtoReflect.Descriptor instead.
 func (*RefoundDirectoryRequest) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{78}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *RefoundDirectoryRequest) GetZone() string {
@@ -6491,7 +6599,7 @@ type RefoundDirectoryResponse struct {
 
 func (x *RefoundDirectoryResponse) Reset() {
 	*x = RefoundDirectoryResponse{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[79]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6503,7 +6611,7 @@ func (x *RefoundDirectoryResponse) String() string {
 func (*RefoundDirectoryResponse) ProtoMessage() {}
 
 func (x *RefoundDirectoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[79]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6516,7 +6624,7 @@ func (x *RefoundDirectoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefoundDirectoryResponse.ProtoReflect.Descriptor instead.
 func (*RefoundDirectoryResponse) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{79}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{81}
 }
 
 func (x *RefoundDirectoryResponse) GetCatalogVersion() uint64 {
@@ -6545,7 +6653,7 @@ type Topology_Zone struct {
 
 func (x *Topology_Zone) Reset() {
 	*x = Topology_Zone{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[80]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6557,7 +6665,7 @@ func (x *Topology_Zone) String() string {
 func (*Topology_Zone) ProtoMessage() {}
 
 func (x *Topology_Zone) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[80]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6627,7 +6735,7 @@ type Topology_Site struct {
 
 func (x *Topology_Site) Reset() {
 	*x = Topology_Site{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[81]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6639,7 +6747,7 @@ func (x *Topology_Site) String() string {
 func (*Topology_Site) ProtoMessage() {}
 
 func (x *Topology_Site) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[81]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6688,7 +6796,7 @@ type Topology_Node struct {
 
 func (x *Topology_Node) Reset() {
 	*x = Topology_Node{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[82]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6700,7 +6808,7 @@ func (x *Topology_Node) String() string {
 func (*Topology_Node) ProtoMessage() {}
 
 func (x *Topology_Node) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[82]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6767,7 +6875,7 @@ type Keyspace_Feed struct {
 
 func (x *Keyspace_Feed) Reset() {
 	*x = Keyspace_Feed{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[83]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[85]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6779,7 +6887,7 @@ func (x *Keyspace_Feed) String() string {
 func (*Keyspace_Feed) ProtoMessage() {}
 
 func (x *Keyspace_Feed) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[83]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[85]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6834,7 +6942,7 @@ type Keyspace_Home struct {
 
 func (x *Keyspace_Home) Reset() {
 	*x = Keyspace_Home{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[84]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[86]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6846,7 +6954,7 @@ func (x *Keyspace_Home) String() string {
 func (*Keyspace_Home) ProtoMessage() {}
 
 func (x *Keyspace_Home) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[84]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[86]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6887,7 +6995,7 @@ type NodeStatus_Peer struct {
 
 func (x *NodeStatus_Peer) Reset() {
 	*x = NodeStatus_Peer{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[85]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[87]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6899,7 +7007,7 @@ func (x *NodeStatus_Peer) String() string {
 func (*NodeStatus_Peer) ProtoMessage() {}
 
 func (x *NodeStatus_Peer) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[85]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[87]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6945,7 +7053,7 @@ type NodeStatus_Certificate struct {
 
 func (x *NodeStatus_Certificate) Reset() {
 	*x = NodeStatus_Certificate{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[86]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[88]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6957,7 +7065,7 @@ func (x *NodeStatus_Certificate) String() string {
 func (*NodeStatus_Certificate) ProtoMessage() {}
 
 func (x *NodeStatus_Certificate) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[86]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[88]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7014,7 +7122,7 @@ type NodeStatus_Jump struct {
 
 func (x *NodeStatus_Jump) Reset() {
 	*x = NodeStatus_Jump{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[87]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[89]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7026,7 +7134,7 @@ func (x *NodeStatus_Jump) String() string {
 func (*NodeStatus_Jump) ProtoMessage() {}
 
 func (x *NodeStatus_Jump) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[87]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[89]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7084,7 +7192,7 @@ type ListPartitionsResponse_Entry struct {
 
 func (x *ListPartitionsResponse_Entry) Reset() {
 	*x = ListPartitionsResponse_Entry{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[90]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[91]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7096,7 +7204,7 @@ func (x *ListPartitionsResponse_Entry) String() string {
 func (*ListPartitionsResponse_Entry) ProtoMessage() {}
 
 func (x *ListPartitionsResponse_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[90]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[91]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7194,7 +7302,7 @@ type TradeRecord_Partner struct {
 
 func (x *TradeRecord_Partner) Reset() {
 	*x = TradeRecord_Partner{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[91]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[93]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7206,7 +7314,7 @@ func (x *TradeRecord_Partner) String() string {
 func (*TradeRecord_Partner) ProtoMessage() {}
 
 func (x *TradeRecord_Partner) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[91]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[93]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7254,7 +7362,7 @@ type ExportChangesResponse_Party struct {
 
 func (x *ExportChangesResponse_Party) Reset() {
 	*x = ExportChangesResponse_Party{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[93]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[95]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7266,7 +7374,7 @@ func (x *ExportChangesResponse_Party) String() string {
 func (*ExportChangesResponse_Party) ProtoMessage() {}
 
 func (x *ExportChangesResponse_Party) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[93]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[95]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7309,7 +7417,7 @@ type ExportChangesResponse_Trade struct {
 
 func (x *ExportChangesResponse_Trade) Reset() {
 	*x = ExportChangesResponse_Trade{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[94]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[96]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7321,7 +7429,7 @@ func (x *ExportChangesResponse_Trade) String() string {
 func (*ExportChangesResponse_Trade) ProtoMessage() {}
 
 func (x *ExportChangesResponse_Trade) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[94]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[96]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7369,7 +7477,7 @@ type ExportChangesResponse_Sum struct {
 
 func (x *ExportChangesResponse_Sum) Reset() {
 	*x = ExportChangesResponse_Sum{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[95]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[97]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7381,7 +7489,7 @@ func (x *ExportChangesResponse_Sum) String() string {
 func (*ExportChangesResponse_Sum) ProtoMessage() {}
 
 func (x *ExportChangesResponse_Sum) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[95]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[97]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7447,7 +7555,7 @@ type InspectPartitionsResponse_Record struct {
 
 func (x *InspectPartitionsResponse_Record) Reset() {
 	*x = InspectPartitionsResponse_Record{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[97]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[99]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7459,7 +7567,7 @@ func (x *InspectPartitionsResponse_Record) String() string {
 func (*InspectPartitionsResponse_Record) ProtoMessage() {}
 
 func (x *InspectPartitionsResponse_Record) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[97]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[99]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7472,7 +7580,7 @@ func (x *InspectPartitionsResponse_Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectPartitionsResponse_Record.ProtoReflect.Descriptor instead.
 func (*InspectPartitionsResponse_Record) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{73, 0}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{75, 0}
 }
 
 func (x *InspectPartitionsResponse_Record) GetPartition() []byte {
@@ -7597,7 +7705,7 @@ type InspectPartitionsResponse_Hashes struct {
 
 func (x *InspectPartitionsResponse_Hashes) Reset() {
 	*x = InspectPartitionsResponse_Hashes{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[98]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[100]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7609,7 +7717,7 @@ func (x *InspectPartitionsResponse_Hashes) String() string {
 func (*InspectPartitionsResponse_Hashes) ProtoMessage() {}
 
 func (x *InspectPartitionsResponse_Hashes) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[98]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[100]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7622,7 +7730,7 @@ func (x *InspectPartitionsResponse_Hashes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectPartitionsResponse_Hashes.ProtoReflect.Descriptor instead.
 func (*InspectPartitionsResponse_Hashes) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{73, 1}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{75, 1}
 }
 
 func (x *InspectPartitionsResponse_Hashes) GetDigest() uint64 {
@@ -7664,7 +7772,7 @@ type InspectPartitionsResponse_Stretch struct {
 
 func (x *InspectPartitionsResponse_Stretch) Reset() {
 	*x = InspectPartitionsResponse_Stretch{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[99]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[101]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7676,7 +7784,7 @@ func (x *InspectPartitionsResponse_Stretch) String() string {
 func (*InspectPartitionsResponse_Stretch) ProtoMessage() {}
 
 func (x *InspectPartitionsResponse_Stretch) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[99]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[101]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7689,7 +7797,7 @@ func (x *InspectPartitionsResponse_Stretch) ProtoReflect() protoreflect.Message 
 
 // Deprecated: Use InspectPartitionsResponse_Stretch.ProtoReflect.Descriptor instead.
 func (*InspectPartitionsResponse_Stretch) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{73, 2}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{75, 2}
 }
 
 func (x *InspectPartitionsResponse_Stretch) GetFirst() uint64 {
@@ -7721,7 +7829,7 @@ type InspectPartitionsResponse_Remnant struct {
 
 func (x *InspectPartitionsResponse_Remnant) Reset() {
 	*x = InspectPartitionsResponse_Remnant{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[100]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[102]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7733,7 +7841,7 @@ func (x *InspectPartitionsResponse_Remnant) String() string {
 func (*InspectPartitionsResponse_Remnant) ProtoMessage() {}
 
 func (x *InspectPartitionsResponse_Remnant) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[100]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[102]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7746,7 +7854,7 @@ func (x *InspectPartitionsResponse_Remnant) ProtoReflect() protoreflect.Message 
 
 // Deprecated: Use InspectPartitionsResponse_Remnant.ProtoReflect.Descriptor instead.
 func (*InspectPartitionsResponse_Remnant) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{73, 3}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{75, 3}
 }
 
 func (x *InspectPartitionsResponse_Remnant) GetCommitted() uint64 {
@@ -7780,7 +7888,7 @@ type InspectPartitionsResponse_Members struct {
 
 func (x *InspectPartitionsResponse_Members) Reset() {
 	*x = InspectPartitionsResponse_Members{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[101]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[103]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7792,7 +7900,7 @@ func (x *InspectPartitionsResponse_Members) String() string {
 func (*InspectPartitionsResponse_Members) ProtoMessage() {}
 
 func (x *InspectPartitionsResponse_Members) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[101]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[103]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7805,7 +7913,7 @@ func (x *InspectPartitionsResponse_Members) ProtoReflect() protoreflect.Message 
 
 // Deprecated: Use InspectPartitionsResponse_Members.ProtoReflect.Descriptor instead.
 func (*InspectPartitionsResponse_Members) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{73, 4}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{75, 4}
 }
 
 func (x *InspectPartitionsResponse_Members) GetMembers() []*Member {
@@ -8016,7 +8124,7 @@ const file_edgeward_v1_cluster_proto_rawDesc = "" +
 	"PHASE_LEFT\x10\x04\x12\x13\n" +
 	"\x0fPHASE_UNTRUSTED\x10\x05\x12\x11\n" +
 	"\rPHASE_OPENING\x10\x06\x12\x13\n" +
-	"\x0fPHASE_UNFOUNDED\x10\a\"\xfe\a\n" +
+	"\x0fPHASE_UNFOUNDED\x10\a\"\xd1\x06\n" +
 	"\x05Stats\x12\x18\n" +
 	"\aleading\x18\x01 \x01(\x04R\aleading\x12\x1a\n" +
 	"\breplicas\x18\x02 \x01(\x04R\breplicas\x12\x1e\n" +
@@ -8028,8 +8136,7 @@ const file_edgeward_v1_cluster_proto_rawDesc = "" +
 	"tombstones\x12\x1e\n" +
 	"\n" +
 	"leaderless\x18\x05 \x01(\x04R\n" +
-	"leaderless\x12b\n" +
-	"\x16leaderless_by_keyspace\x18\x1f \x03(\v2,.edgeward.v1.Stats.LeaderlessByKeyspaceEntryR\x14leaderlessByKeyspace\x12*\n" +
+	"leaderless\x12*\n" +
 	"\x11short_of_replicas\x18\x06 \x01(\x04R\x0fshortOfReplicas\x12!\n" +
 	"\flive_intents\x18\a \x01(\x04R\vliveIntents\x12(\n" +
 	"\x10live_intents_max\x18\b \x01(\x04R\x0eliveIntentsMax\x12!\n" +
@@ -8050,10 +8157,7 @@ const file_edgeward_v1_cluster_proto_rawDesc = "" +
 	"sole_bytes\x18\x1d \x01(\x04R\tsoleBytes\x12%\n" +
 	"\x0esole_keyspaces\x18  \x03(\tR\rsoleKeyspaces\x126\n" +
 	"\x06forked\x18\x15 \x03(\v2\x1e.edgeward.v1.Stats.ForkedEntryR\x06forked\x12'\n" +
-	"\x0ffullest_percent\x18\x1e \x01(\x04R\x0efullestPercent\x1aG\n" +
-	"\x19LeaderlessByKeyspaceEntry\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1a9\n" +
+	"\x0ffullest_percent\x18\x1e \x01(\x04R\x0efullestPercent\x1a9\n" +
 	"\vForkedEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"`\n" +
@@ -8088,10 +8192,12 @@ const file_edgeward_v1_cluster_proto_rawDesc = "" +
 	"\x16GetTopologyFileRequest\"K\n" +
 	"\fTopologyFile\x12\x12\n" +
 	"\x04toml\x18\x01 \x01(\tR\x04toml\x12'\n" +
-	"\x0fcatalog_version\x18\x02 \x01(\x04R\x0ecatalogVersion\"\xc2\x01\n" +
+	"\x0fcatalog_version\x18\x02 \x01(\x04R\x0ecatalogVersion\"\xe3\x01\n" +
 	"\x13SetNodeStateRequest\x12\x14\n" +
 	"\x05nodes\x18\x01 \x03(\rR\x05nodes\x12<\n" +
-	"\x05state\x18\x02 \x01(\x0e2&.edgeward.v1.SetNodeStateRequest.StateR\x05state\"W\n" +
+	"\x05state\x18\x02 \x01(\x0e2&.edgeward.v1.SetNodeStateRequest.StateR\x05state\x12\x1f\n" +
+	"\vaccept_loss\x18\x03 \x01(\bR\n" +
+	"acceptLoss\"W\n" +
 	"\x05State\x12\x15\n" +
 	"\x11STATE_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fSTATE_ACTIVE\x10\x01\x12\x12\n" +
@@ -8165,9 +8271,14 @@ const file_edgeward_v1_cluster_proto_rawDesc = "" +
 	"\vincarnation\x18\x02 \x01(\rR\vincarnation\x12\x12\n" +
 	"\x04zone\x18\x03 \x01(\tR\x04zone\"4\n" +
 	"\x16IdentifyClusterRequest\x12\x1a\n" +
-	"\bkeyspace\x18\x01 \x01(\tR\bkeyspace\")\n" +
+	"\bkeyspace\x18\x01 \x01(\tR\bkeyspace\"\xbb\x01\n" +
 	"\x17IdentifyClusterResponse\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\tR\x02id\"\xa2\x02\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12R\n" +
+	"\n" +
+	"dropped_ms\x18\x02 \x03(\v23.edgeward.v1.IdentifyClusterResponse.DroppedMsEntryR\tdroppedMs\x1a<\n" +
+	"\x0eDroppedMsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xa2\x02\n" +
 	"\x10PartitionSummary\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12'\n" +
 	"\rexpires_at_ms\x18\x02 \x01(\x04H\x00R\vexpiresAtMs\x88\x01\x01\x127\n" +
@@ -8376,7 +8487,14 @@ const file_edgeward_v1_cluster_proto_rawDesc = "" +
 	"\x11OUTCOME_OVERTAKEN\x10\x03\x12\x12\n" +
 	"\x0eOUTCOME_TRADED\x10\x04\x12\x14\n" +
 	"\x10OUTCOME_FINISHED\x10\x05\x12\x12\n" +
-	"\x0eOUTCOME_UNDONE\x10\x06\"\x83\x01\n" +
+	"\x0eOUTCOME_UNDONE\x10\x06\"T\n" +
+	"\x13GetUnsettledRequest\x12\x1a\n" +
+	"\bkeyspace\x18\x01 \x01(\tR\bkeyspace\x12!\n" +
+	"\fsilent_nodes\x18\x02 \x03(\rR\vsilentNodes\"G\n" +
+	"\x14GetUnsettledResponse\x12!\n" +
+	"\tpartition\x18\x01 \x01(\fH\x00R\tpartition\x88\x01\x01B\f\n" +
+	"\n" +
+	"_partition\"\x83\x01\n" +
 	"\x12ListRecordsRequest\x12\x1a\n" +
 	"\bkeyspace\x18\x01 \x01(\tR\bkeyspace\x12\x1a\n" +
 	"\bregistry\x18\x02 \x01(\fR\bregistry\x12\x14\n" +
@@ -8504,7 +8622,7 @@ const file_edgeward_v1_cluster_proto_rawDesc = "" +
 	"\vACCESS_READ\x10\x00\x12\x0f\n" +
 	"\vACCESS_EDIT\x10\x01\x12\x10\n" +
 	"\fACCESS_WRITE\x10\x02\x12\x10\n" +
-	"\fACCESS_ADMIN\x10\x032\x9d\x18\n" +
+	"\fACCESS_ADMIN\x10\x032\xf2\x18\n" +
 	"\aCluster\x12E\n" +
 	"\vGetTopology\x12\x1f.edgeward.v1.GetTopologyRequest\x1a\x15.edgeward.v1.Topology\x12C\n" +
 	"\tGetStatus\x12\x1d.edgeward.v1.GetStatusRequest\x1a\x17.edgeward.v1.NodeStatus\x12V\n" +
@@ -8537,7 +8655,8 @@ const file_edgeward_v1_cluster_proto_rawDesc = "" +
 	"\x0fAdvanceEditions\x12#.edgeward.v1.AdvanceEditionsRequest\x1a\x15.edgeward.v1.Editions\x12Y\n" +
 	"\x0eSealPartitions\x12\".edgeward.v1.SealPartitionsRequest\x1a#.edgeward.v1.SealPartitionsResponse\x12Y\n" +
 	"\x0eErasePartition\x12\".edgeward.v1.ErasePartitionRequest\x1a#.edgeward.v1.ErasePartitionResponse\x12_\n" +
-	"\x10RestorePartition\x12$.edgeward.v1.RestorePartitionRequest\x1a%.edgeward.v1.RestorePartitionResponse\x12P\n" +
+	"\x10RestorePartition\x12$.edgeward.v1.RestorePartitionRequest\x1a%.edgeward.v1.RestorePartitionResponse\x12S\n" +
+	"\fGetUnsettled\x12 .edgeward.v1.GetUnsettledRequest\x1a!.edgeward.v1.GetUnsettledResponse\x12P\n" +
 	"\vListRecords\x12\x1f.edgeward.v1.ListRecordsRequest\x1a .edgeward.v1.ListRecordsResponse\x12\\\n" +
 	"\x0fListCopiedNames\x12#.edgeward.v1.ListCopiedNamesRequest\x1a$.edgeward.v1.ListCopiedNamesResponse\x12b\n" +
 	"\x11InspectPartitions\x12%.edgeward.v1.InspectPartitionsRequest\x1a&.edgeward.v1.InspectPartitionsResponse\x12J\n" +
@@ -8558,7 +8677,7 @@ func file_edgeward_v1_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_edgeward_v1_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 12)
-var file_edgeward_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 104)
+var file_edgeward_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 106)
 var file_edgeward_v1_cluster_proto_goTypes = []any{
 	(Access)(0),                               // 0: edgeward.v1.Access
 	(Keyspace_State)(0),                       // 1: edgeward.v1.Keyspace.State
@@ -8639,118 +8758,120 @@ var file_edgeward_v1_cluster_proto_goTypes = []any{
 	(*RestorePartitionRequest)(nil),           // 76: edgeward.v1.RestorePartitionRequest
 	(*RebuiltEntry)(nil),                      // 77: edgeward.v1.RebuiltEntry
 	(*RestorePartitionResponse)(nil),          // 78: edgeward.v1.RestorePartitionResponse
-	(*ListRecordsRequest)(nil),                // 79: edgeward.v1.ListRecordsRequest
-	(*ListRecordsResponse)(nil),               // 80: edgeward.v1.ListRecordsResponse
-	(*ListCopiedNamesRequest)(nil),            // 81: edgeward.v1.ListCopiedNamesRequest
-	(*CopiedName)(nil),                        // 82: edgeward.v1.CopiedName
-	(*ListCopiedNamesResponse)(nil),           // 83: edgeward.v1.ListCopiedNamesResponse
-	(*InspectPartitionsRequest)(nil),          // 84: edgeward.v1.InspectPartitionsRequest
-	(*InspectPartitionsResponse)(nil),         // 85: edgeward.v1.InspectPartitionsResponse
-	(*FenceZoneRequest)(nil),                  // 86: edgeward.v1.FenceZoneRequest
-	(*FenceZoneResponse)(nil),                 // 87: edgeward.v1.FenceZoneResponse
-	(*WriteOffPartitionRequest)(nil),          // 88: edgeward.v1.WriteOffPartitionRequest
-	(*WriteOffPartitionResponse)(nil),         // 89: edgeward.v1.WriteOffPartitionResponse
-	(*RefoundDirectoryRequest)(nil),           // 90: edgeward.v1.RefoundDirectoryRequest
-	(*RefoundDirectoryResponse)(nil),          // 91: edgeward.v1.RefoundDirectoryResponse
-	(*Topology_Zone)(nil),                     // 92: edgeward.v1.Topology.Zone
-	(*Topology_Site)(nil),                     // 93: edgeward.v1.Topology.Site
-	(*Topology_Node)(nil),                     // 94: edgeward.v1.Topology.Node
-	(*Keyspace_Feed)(nil),                     // 95: edgeward.v1.Keyspace.Feed
-	(*Keyspace_Home)(nil),                     // 96: edgeward.v1.Keyspace.Home
-	(*NodeStatus_Peer)(nil),                   // 97: edgeward.v1.NodeStatus.Peer
-	(*NodeStatus_Certificate)(nil),            // 98: edgeward.v1.NodeStatus.Certificate
-	(*NodeStatus_Jump)(nil),                   // 99: edgeward.v1.NodeStatus.Jump
-	nil,                                       // 100: edgeward.v1.Stats.LeaderlessByKeyspaceEntry
-	nil,                                       // 101: edgeward.v1.Stats.ForkedEntry
-	(*ListPartitionsResponse_Entry)(nil),      // 102: edgeward.v1.ListPartitionsResponse.Entry
-	(*TradeRecord_Partner)(nil),               // 103: edgeward.v1.TradeRecord.Partner
-	nil,                                       // 104: edgeward.v1.ExportPartitionResponse.ProvisionalTtlsMsEntry
-	(*ExportChangesResponse_Party)(nil),       // 105: edgeward.v1.ExportChangesResponse.Party
-	(*ExportChangesResponse_Trade)(nil),       // 106: edgeward.v1.ExportChangesResponse.Trade
-	(*ExportChangesResponse_Sum)(nil),         // 107: edgeward.v1.ExportChangesResponse.Sum
-	nil,                                       // 108: edgeward.v1.RestorePartitionRequest.ProvisionalTtlsMsEntry
-	(*InspectPartitionsResponse_Record)(nil),  // 109: edgeward.v1.InspectPartitionsResponse.Record
-	(*InspectPartitionsResponse_Hashes)(nil),  // 110: edgeward.v1.InspectPartitionsResponse.Hashes
-	(*InspectPartitionsResponse_Stretch)(nil), // 111: edgeward.v1.InspectPartitionsResponse.Stretch
-	(*InspectPartitionsResponse_Remnant)(nil), // 112: edgeward.v1.InspectPartitionsResponse.Remnant
-	(*InspectPartitionsResponse_Members)(nil), // 113: edgeward.v1.InspectPartitionsResponse.Members
-	nil,            // 114: edgeward.v1.InspectPartitionsResponse.ZonesEntry
-	nil,            // 115: edgeward.v1.RefoundDirectoryRequest.GenerationsEntry
-	(*Item)(nil),   // 116: edgeward.v1.Item
-	(*Ballot)(nil), // 117: edgeward.v1.Ballot
-	(*Change)(nil), // 118: edgeward.v1.Change
-	(*Intent)(nil), // 119: edgeward.v1.Intent
+	(*GetUnsettledRequest)(nil),               // 79: edgeward.v1.GetUnsettledRequest
+	(*GetUnsettledResponse)(nil),              // 80: edgeward.v1.GetUnsettledResponse
+	(*ListRecordsRequest)(nil),                // 81: edgeward.v1.ListRecordsRequest
+	(*ListRecordsResponse)(nil),               // 82: edgeward.v1.ListRecordsResponse
+	(*ListCopiedNamesRequest)(nil),            // 83: edgeward.v1.ListCopiedNamesRequest
+	(*CopiedName)(nil),                        // 84: edgeward.v1.CopiedName
+	(*ListCopiedNamesResponse)(nil),           // 85: edgeward.v1.ListCopiedNamesResponse
+	(*InspectPartitionsRequest)(nil),          // 86: edgeward.v1.InspectPartitionsRequest
+	(*InspectPartitionsResponse)(nil),         // 87: edgeward.v1.InspectPartitionsResponse
+	(*FenceZoneRequest)(nil),                  // 88: edgeward.v1.FenceZoneRequest
+	(*FenceZoneResponse)(nil),                 // 89: edgeward.v1.FenceZoneResponse
+	(*WriteOffPartitionRequest)(nil),          // 90: edgeward.v1.WriteOffPartitionRequest
+	(*WriteOffPartitionResponse)(nil),         // 91: edgeward.v1.WriteOffPartitionResponse
+	(*RefoundDirectoryRequest)(nil),           // 92: edgeward.v1.RefoundDirectoryRequest
+	(*RefoundDirectoryResponse)(nil),          // 93: edgeward.v1.RefoundDirectoryResponse
+	(*Topology_Zone)(nil),                     // 94: edgeward.v1.Topology.Zone
+	(*Topology_Site)(nil),                     // 95: edgeward.v1.Topology.Site
+	(*Topology_Node)(nil),                     // 96: edgeward.v1.Topology.Node
+	(*Keyspace_Feed)(nil),                     // 97: edgeward.v1.Keyspace.Feed
+	(*Keyspace_Home)(nil),                     // 98: edgeward.v1.Keyspace.Home
+	(*NodeStatus_Peer)(nil),                   // 99: edgeward.v1.NodeStatus.Peer
+	(*NodeStatus_Certificate)(nil),            // 100: edgeward.v1.NodeStatus.Certificate
+	(*NodeStatus_Jump)(nil),                   // 101: edgeward.v1.NodeStatus.Jump
+	nil,                                       // 102: edgeward.v1.Stats.ForkedEntry
+	(*ListPartitionsResponse_Entry)(nil),      // 103: edgeward.v1.ListPartitionsResponse.Entry
+	nil,                                       // 104: edgeward.v1.IdentifyClusterResponse.DroppedMsEntry
+	(*TradeRecord_Partner)(nil),               // 105: edgeward.v1.TradeRecord.Partner
+	nil,                                       // 106: edgeward.v1.ExportPartitionResponse.ProvisionalTtlsMsEntry
+	(*ExportChangesResponse_Party)(nil),       // 107: edgeward.v1.ExportChangesResponse.Party
+	(*ExportChangesResponse_Trade)(nil),       // 108: edgeward.v1.ExportChangesResponse.Trade
+	(*ExportChangesResponse_Sum)(nil),         // 109: edgeward.v1.ExportChangesResponse.Sum
+	nil,                                       // 110: edgeward.v1.RestorePartitionRequest.ProvisionalTtlsMsEntry
+	(*InspectPartitionsResponse_Record)(nil),  // 111: edgeward.v1.InspectPartitionsResponse.Record
+	(*InspectPartitionsResponse_Hashes)(nil),  // 112: edgeward.v1.InspectPartitionsResponse.Hashes
+	(*InspectPartitionsResponse_Stretch)(nil), // 113: edgeward.v1.InspectPartitionsResponse.Stretch
+	(*InspectPartitionsResponse_Remnant)(nil), // 114: edgeward.v1.InspectPartitionsResponse.Remnant
+	(*InspectPartitionsResponse_Members)(nil), // 115: edgeward.v1.InspectPartitionsResponse.Members
+	nil,            // 116: edgeward.v1.InspectPartitionsResponse.ZonesEntry
+	nil,            // 117: edgeward.v1.RefoundDirectoryRequest.GenerationsEntry
+	(*Item)(nil),   // 118: edgeward.v1.Item
+	(*Ballot)(nil), // 119: edgeward.v1.Ballot
+	(*Change)(nil), // 120: edgeward.v1.Change
+	(*Intent)(nil), // 121: edgeward.v1.Intent
 }
 var file_edgeward_v1_cluster_proto_depIdxs = []int32{
-	92,  // 0: edgeward.v1.Topology.zones:type_name -> edgeward.v1.Topology.Zone
+	94,  // 0: edgeward.v1.Topology.zones:type_name -> edgeward.v1.Topology.Zone
 	16,  // 1: edgeward.v1.ListKeyspacesResponse.keyspaces:type_name -> edgeward.v1.Keyspace
-	96,  // 2: edgeward.v1.Keyspace.homes:type_name -> edgeward.v1.Keyspace.Home
+	98,  // 2: edgeward.v1.Keyspace.homes:type_name -> edgeward.v1.Keyspace.Home
 	1,   // 3: edgeward.v1.Keyspace.state:type_name -> edgeward.v1.Keyspace.State
-	95,  // 4: edgeward.v1.Keyspace.feed:type_name -> edgeward.v1.Keyspace.Feed
+	97,  // 4: edgeward.v1.Keyspace.feed:type_name -> edgeward.v1.Keyspace.Feed
 	0,   // 5: edgeward.v1.Rule.access:type_name -> edgeward.v1.Access
 	20,  // 6: edgeward.v1.Grant.rules:type_name -> edgeward.v1.Rule
 	20,  // 7: edgeward.v1.SigningKey.rules:type_name -> edgeward.v1.Rule
 	22,  // 8: edgeward.v1.ListSigningKeysResponse.keys:type_name -> edgeward.v1.SigningKey
 	2,   // 9: edgeward.v1.NodeStatus.phase:type_name -> edgeward.v1.NodeStatus.Phase
-	97,  // 10: edgeward.v1.NodeStatus.peers:type_name -> edgeward.v1.NodeStatus.Peer
+	99,  // 10: edgeward.v1.NodeStatus.peers:type_name -> edgeward.v1.NodeStatus.Peer
 	38,  // 11: edgeward.v1.NodeStatus.stats:type_name -> edgeward.v1.Stats
 	40,  // 12: edgeward.v1.NodeStatus.totals:type_name -> edgeward.v1.Totals
 	41,  // 13: edgeward.v1.NodeStatus.events:type_name -> edgeward.v1.EventCounts
-	98,  // 14: edgeward.v1.NodeStatus.certificates:type_name -> edgeward.v1.NodeStatus.Certificate
-	99,  // 15: edgeward.v1.NodeStatus.refused_jump:type_name -> edgeward.v1.NodeStatus.Jump
-	100, // 16: edgeward.v1.Stats.leaderless_by_keyspace:type_name -> edgeward.v1.Stats.LeaderlessByKeyspaceEntry
-	39,  // 17: edgeward.v1.Stats.stranded:type_name -> edgeward.v1.Stranded
-	101, // 18: edgeward.v1.Stats.forked:type_name -> edgeward.v1.Stats.ForkedEntry
-	4,   // 19: edgeward.v1.SetNodeStateRequest.state:type_name -> edgeward.v1.SetNodeStateRequest.State
-	102, // 20: edgeward.v1.ListPartitionsResponse.entries:type_name -> edgeward.v1.ListPartitionsResponse.Entry
-	102, // 21: edgeward.v1.ListPartitionsResponse.registries:type_name -> edgeward.v1.ListPartitionsResponse.Entry
-	109, // 22: edgeward.v1.ListPartitionsResponse.epitaphs:type_name -> edgeward.v1.InspectPartitionsResponse.Record
+	100, // 14: edgeward.v1.NodeStatus.certificates:type_name -> edgeward.v1.NodeStatus.Certificate
+	101, // 15: edgeward.v1.NodeStatus.refused_jump:type_name -> edgeward.v1.NodeStatus.Jump
+	39,  // 16: edgeward.v1.Stats.stranded:type_name -> edgeward.v1.Stranded
+	102, // 17: edgeward.v1.Stats.forked:type_name -> edgeward.v1.Stats.ForkedEntry
+	4,   // 18: edgeward.v1.SetNodeStateRequest.state:type_name -> edgeward.v1.SetNodeStateRequest.State
+	103, // 19: edgeward.v1.ListPartitionsResponse.entries:type_name -> edgeward.v1.ListPartitionsResponse.Entry
+	103, // 20: edgeward.v1.ListPartitionsResponse.registries:type_name -> edgeward.v1.ListPartitionsResponse.Entry
+	111, // 21: edgeward.v1.ListPartitionsResponse.epitaphs:type_name -> edgeward.v1.InspectPartitionsResponse.Record
+	104, // 22: edgeward.v1.IdentifyClusterResponse.dropped_ms:type_name -> edgeward.v1.IdentifyClusterResponse.DroppedMsEntry
 	56,  // 23: edgeward.v1.PartitionSummary.issue_times:type_name -> edgeward.v1.TimeRange
 	55,  // 24: edgeward.v1.PartitionSummary.trades:type_name -> edgeward.v1.TradeRecord
-	103, // 25: edgeward.v1.TradeRecord.partners:type_name -> edgeward.v1.TradeRecord.Partner
+	105, // 25: edgeward.v1.TradeRecord.partners:type_name -> edgeward.v1.TradeRecord.Partner
 	5,   // 26: edgeward.v1.ExportPartitionRequest.part:type_name -> edgeward.v1.ExportPartitionRequest.Part
 	54,  // 27: edgeward.v1.ExportPartitionResponse.summary:type_name -> edgeward.v1.PartitionSummary
-	116, // 28: edgeward.v1.ExportPartitionResponse.items:type_name -> edgeward.v1.Item
-	104, // 29: edgeward.v1.ExportPartitionResponse.provisional_ttls_ms:type_name -> edgeward.v1.ExportPartitionResponse.ProvisionalTtlsMsEntry
-	117, // 30: edgeward.v1.ExportPartitionResponse.stamp:type_name -> edgeward.v1.Ballot
+	118, // 28: edgeward.v1.ExportPartitionResponse.items:type_name -> edgeward.v1.Item
+	106, // 29: edgeward.v1.ExportPartitionResponse.provisional_ttls_ms:type_name -> edgeward.v1.ExportPartitionResponse.ProvisionalTtlsMsEntry
+	119, // 30: edgeward.v1.ExportPartitionResponse.stamp:type_name -> edgeward.v1.Ballot
 	66,  // 31: edgeward.v1.ExportPartitionResponse.gaps:type_name -> edgeward.v1.Gap
 	65,  // 32: edgeward.v1.ExportPartitionResponse.ends:type_name -> edgeward.v1.End
-	118, // 33: edgeward.v1.ExportChangesResponse.changes:type_name -> edgeward.v1.Change
-	106, // 34: edgeward.v1.ExportChangesResponse.trades:type_name -> edgeward.v1.ExportChangesResponse.Trade
+	120, // 33: edgeward.v1.ExportChangesResponse.changes:type_name -> edgeward.v1.Change
+	108, // 34: edgeward.v1.ExportChangesResponse.trades:type_name -> edgeward.v1.ExportChangesResponse.Trade
 	54,  // 35: edgeward.v1.ExportChangesResponse.expiries:type_name -> edgeward.v1.PartitionSummary
-	107, // 36: edgeward.v1.ExportChangesResponse.sums:type_name -> edgeward.v1.ExportChangesResponse.Sum
+	109, // 36: edgeward.v1.ExportChangesResponse.sums:type_name -> edgeward.v1.ExportChangesResponse.Sum
 	16,  // 37: edgeward.v1.BeginEditionsRequest.keyspaces:type_name -> edgeward.v1.Keyspace
 	6,   // 38: edgeward.v1.Editions.stage:type_name -> edgeward.v1.Editions.Stage
 	7,   // 39: edgeward.v1.AdvanceEditionsRequest.step:type_name -> edgeward.v1.AdvanceEditionsRequest.Step
 	8,   // 40: edgeward.v1.RestorePartitionRequest.replaces:type_name -> edgeward.v1.RestorePartitionRequest.Replaces
 	54,  // 41: edgeward.v1.RestorePartitionRequest.source:type_name -> edgeward.v1.PartitionSummary
-	116, // 42: edgeward.v1.RestorePartitionRequest.items:type_name -> edgeward.v1.Item
-	108, // 43: edgeward.v1.RestorePartitionRequest.provisional_ttls_ms:type_name -> edgeward.v1.RestorePartitionRequest.ProvisionalTtlsMsEntry
+	118, // 42: edgeward.v1.RestorePartitionRequest.items:type_name -> edgeward.v1.Item
+	110, // 43: edgeward.v1.RestorePartitionRequest.provisional_ttls_ms:type_name -> edgeward.v1.RestorePartitionRequest.ProvisionalTtlsMsEntry
 	77,  // 44: edgeward.v1.RestorePartitionRequest.entries:type_name -> edgeward.v1.RebuiltEntry
 	9,   // 45: edgeward.v1.RestorePartitionRequest.guard:type_name -> edgeward.v1.RestorePartitionRequest.Guard
 	10,  // 46: edgeward.v1.RestorePartitionResponse.outcome:type_name -> edgeward.v1.RestorePartitionResponse.Outcome
 	55,  // 47: edgeward.v1.RestorePartitionResponse.trades:type_name -> edgeward.v1.TradeRecord
-	82,  // 48: edgeward.v1.ListCopiedNamesResponse.names:type_name -> edgeward.v1.CopiedName
-	117, // 49: edgeward.v1.InspectPartitionsRequest.saved_stamp:type_name -> edgeward.v1.Ballot
-	109, // 50: edgeward.v1.InspectPartitionsResponse.records:type_name -> edgeward.v1.InspectPartitionsResponse.Record
-	114, // 51: edgeward.v1.InspectPartitionsResponse.zones:type_name -> edgeward.v1.InspectPartitionsResponse.ZonesEntry
-	115, // 52: edgeward.v1.RefoundDirectoryRequest.generations:type_name -> edgeward.v1.RefoundDirectoryRequest.GenerationsEntry
+	84,  // 48: edgeward.v1.ListCopiedNamesResponse.names:type_name -> edgeward.v1.CopiedName
+	119, // 49: edgeward.v1.InspectPartitionsRequest.saved_stamp:type_name -> edgeward.v1.Ballot
+	111, // 50: edgeward.v1.InspectPartitionsResponse.records:type_name -> edgeward.v1.InspectPartitionsResponse.Record
+	116, // 51: edgeward.v1.InspectPartitionsResponse.zones:type_name -> edgeward.v1.InspectPartitionsResponse.ZonesEntry
+	117, // 52: edgeward.v1.RefoundDirectoryRequest.generations:type_name -> edgeward.v1.RefoundDirectoryRequest.GenerationsEntry
 	51,  // 53: edgeward.v1.RefoundDirectoryRequest.members:type_name -> edgeward.v1.Member
-	93,  // 54: edgeward.v1.Topology.Zone.sites:type_name -> edgeward.v1.Topology.Site
-	94,  // 55: edgeward.v1.Topology.Site.nodes:type_name -> edgeward.v1.Topology.Node
+	95,  // 54: edgeward.v1.Topology.Zone.sites:type_name -> edgeward.v1.Topology.Site
+	96,  // 55: edgeward.v1.Topology.Site.nodes:type_name -> edgeward.v1.Topology.Node
 	3,   // 56: edgeward.v1.NodeStatus.Certificate.kind:type_name -> edgeward.v1.NodeStatus.Certificate.Kind
-	117, // 57: edgeward.v1.ListPartitionsResponse.Entry.floor:type_name -> edgeward.v1.Ballot
+	119, // 57: edgeward.v1.ListPartitionsResponse.Entry.floor:type_name -> edgeward.v1.Ballot
 	51,  // 58: edgeward.v1.ListPartitionsResponse.Entry.members:type_name -> edgeward.v1.Member
-	105, // 59: edgeward.v1.ExportChangesResponse.Trade.others:type_name -> edgeward.v1.ExportChangesResponse.Party
-	119, // 60: edgeward.v1.InspectPartitionsResponse.Record.live_intents:type_name -> edgeward.v1.Intent
-	113, // 61: edgeward.v1.InspectPartitionsResponse.Record.members:type_name -> edgeward.v1.InspectPartitionsResponse.Members
-	117, // 62: edgeward.v1.InspectPartitionsResponse.Record.floor:type_name -> edgeward.v1.Ballot
-	112, // 63: edgeward.v1.InspectPartitionsResponse.Record.remnant:type_name -> edgeward.v1.InspectPartitionsResponse.Remnant
+	107, // 59: edgeward.v1.ExportChangesResponse.Trade.others:type_name -> edgeward.v1.ExportChangesResponse.Party
+	121, // 60: edgeward.v1.InspectPartitionsResponse.Record.live_intents:type_name -> edgeward.v1.Intent
+	115, // 61: edgeward.v1.InspectPartitionsResponse.Record.members:type_name -> edgeward.v1.InspectPartitionsResponse.Members
+	119, // 62: edgeward.v1.InspectPartitionsResponse.Record.floor:type_name -> edgeward.v1.Ballot
+	114, // 63: edgeward.v1.InspectPartitionsResponse.Record.remnant:type_name -> edgeward.v1.InspectPartitionsResponse.Remnant
 	11,  // 64: edgeward.v1.InspectPartitionsResponse.Record.health:type_name -> edgeward.v1.InspectPartitionsResponse.Health
-	110, // 65: edgeward.v1.InspectPartitionsResponse.Record.hashes:type_name -> edgeward.v1.InspectPartitionsResponse.Hashes
-	111, // 66: edgeward.v1.InspectPartitionsResponse.Hashes.stretches:type_name -> edgeward.v1.InspectPartitionsResponse.Stretch
-	117, // 67: edgeward.v1.InspectPartitionsResponse.Stretch.ballot:type_name -> edgeward.v1.Ballot
-	117, // 68: edgeward.v1.InspectPartitionsResponse.Remnant.stamp:type_name -> edgeward.v1.Ballot
+	112, // 65: edgeward.v1.InspectPartitionsResponse.Record.hashes:type_name -> edgeward.v1.InspectPartitionsResponse.Hashes
+	113, // 66: edgeward.v1.InspectPartitionsResponse.Hashes.stretches:type_name -> edgeward.v1.InspectPartitionsResponse.Stretch
+	119, // 67: edgeward.v1.InspectPartitionsResponse.Stretch.ballot:type_name -> edgeward.v1.Ballot
+	119, // 68: edgeward.v1.InspectPartitionsResponse.Remnant.stamp:type_name -> edgeward.v1.Ballot
 	51,  // 69: edgeward.v1.InspectPartitionsResponse.Members.members:type_name -> edgeward.v1.Member
 	12,  // 70: edgeward.v1.Cluster.GetTopology:input_type -> edgeward.v1.GetTopologyRequest
 	36,  // 71: edgeward.v1.Cluster.GetStatus:input_type -> edgeward.v1.GetStatusRequest
@@ -8783,51 +8904,53 @@ var file_edgeward_v1_cluster_proto_depIdxs = []int32{
 	72,  // 98: edgeward.v1.Cluster.SealPartitions:input_type -> edgeward.v1.SealPartitionsRequest
 	74,  // 99: edgeward.v1.Cluster.ErasePartition:input_type -> edgeward.v1.ErasePartitionRequest
 	76,  // 100: edgeward.v1.Cluster.RestorePartition:input_type -> edgeward.v1.RestorePartitionRequest
-	79,  // 101: edgeward.v1.Cluster.ListRecords:input_type -> edgeward.v1.ListRecordsRequest
-	81,  // 102: edgeward.v1.Cluster.ListCopiedNames:input_type -> edgeward.v1.ListCopiedNamesRequest
-	84,  // 103: edgeward.v1.Cluster.InspectPartitions:input_type -> edgeward.v1.InspectPartitionsRequest
-	86,  // 104: edgeward.v1.Cluster.FenceZone:input_type -> edgeward.v1.FenceZoneRequest
-	88,  // 105: edgeward.v1.Cluster.WriteOffPartition:input_type -> edgeward.v1.WriteOffPartitionRequest
-	90,  // 106: edgeward.v1.Cluster.RefoundDirectory:input_type -> edgeward.v1.RefoundDirectoryRequest
-	13,  // 107: edgeward.v1.Cluster.GetTopology:output_type -> edgeward.v1.Topology
-	37,  // 108: edgeward.v1.Cluster.GetStatus:output_type -> edgeward.v1.NodeStatus
-	15,  // 109: edgeward.v1.Cluster.ListKeyspaces:output_type -> edgeward.v1.ListKeyspacesResponse
-	16,  // 110: edgeward.v1.Cluster.CreateKeyspace:output_type -> edgeward.v1.Keyspace
-	16,  // 111: edgeward.v1.Cluster.AlterKeyspace:output_type -> edgeward.v1.Keyspace
-	19,  // 112: edgeward.v1.Cluster.DropKeyspace:output_type -> edgeward.v1.DropKeyspaceResponse
-	50,  // 113: edgeward.v1.Cluster.ListPartitions:output_type -> edgeward.v1.ListPartitionsResponse
-	24,  // 114: edgeward.v1.Cluster.ListSigningKeys:output_type -> edgeward.v1.ListSigningKeysResponse
-	22,  // 115: edgeward.v1.Cluster.AddSigningKey:output_type -> edgeward.v1.SigningKey
-	22,  // 116: edgeward.v1.Cluster.RetireSigningKey:output_type -> edgeward.v1.SigningKey
-	27,  // 117: edgeward.v1.Cluster.RevokeToken:output_type -> edgeward.v1.RevokeTokenResponse
-	43,  // 118: edgeward.v1.Cluster.GetTopologyFile:output_type -> edgeward.v1.TopologyFile
-	43,  // 119: edgeward.v1.Cluster.ApplyTopologyFile:output_type -> edgeward.v1.TopologyFile
-	43,  // 120: edgeward.v1.Cluster.SetNodeState:output_type -> edgeward.v1.TopologyFile
-	46,  // 121: edgeward.v1.Cluster.GetReliance:output_type -> edgeward.v1.Reliance
-	48,  // 122: edgeward.v1.Cluster.Finalize:output_type -> edgeward.v1.FinalizeResponse
-	29,  // 123: edgeward.v1.Cluster.Vouch:output_type -> edgeward.v1.VouchResponse
-	31,  // 124: edgeward.v1.Cluster.AcceptTime:output_type -> edgeward.v1.AcceptTimeResponse
-	33,  // 125: edgeward.v1.Cluster.InstallCertificate:output_type -> edgeward.v1.InstallCertificateResponse
-	35,  // 126: edgeward.v1.Cluster.OpenSuccessor:output_type -> edgeward.v1.OpenSuccessorResponse
-	53,  // 127: edgeward.v1.Cluster.IdentifyCluster:output_type -> edgeward.v1.IdentifyClusterResponse
-	58,  // 128: edgeward.v1.Cluster.ExportPartition:output_type -> edgeward.v1.ExportPartitionResponse
-	60,  // 129: edgeward.v1.Cluster.ExportChanges:output_type -> edgeward.v1.ExportChangesResponse
-	62,  // 130: edgeward.v1.Cluster.KeepChanges:output_type -> edgeward.v1.KeepChangesResponse
-	64,  // 131: edgeward.v1.Cluster.MarkRecorder:output_type -> edgeward.v1.MarkRecorderResponse
-	68,  // 132: edgeward.v1.Cluster.TrackRestore:output_type -> edgeward.v1.TrackRestoreResponse
-	70,  // 133: edgeward.v1.Cluster.BeginEditions:output_type -> edgeward.v1.Editions
-	70,  // 134: edgeward.v1.Cluster.AdvanceEditions:output_type -> edgeward.v1.Editions
-	73,  // 135: edgeward.v1.Cluster.SealPartitions:output_type -> edgeward.v1.SealPartitionsResponse
-	75,  // 136: edgeward.v1.Cluster.ErasePartition:output_type -> edgeward.v1.ErasePartitionResponse
-	78,  // 137: edgeward.v1.Cluster.RestorePartition:output_type -> edgeward.v1.RestorePartitionResponse
-	80,  // 138: edgeward.v1.Cluster.ListRecords:output_type -> edgeward.v1.ListRecordsResponse
-	83,  // 139: edgeward.v1.Cluster.ListCopiedNames:output_type -> edgeward.v1.ListCopiedNamesResponse
-	85,  // 140: edgeward.v1.Cluster.InspectPartitions:output_type -> edgeward.v1.InspectPartitionsResponse
-	87,  // 141: edgeward.v1.Cluster.FenceZone:output_type -> edgeward.v1.FenceZoneResponse
-	89,  // 142: edgeward.v1.Cluster.WriteOffPartition:output_type -> edgeward.v1.WriteOffPartitionResponse
-	91,  // 143: edgeward.v1.Cluster.RefoundDirectory:output_type -> edgeward.v1.RefoundDirectoryResponse
-	107, // [107:144] is the sub-list for method output_type
-	70,  // [70:107] is the sub-list for method input_type
+	79,  // 101: edgeward.v1.Cluster.GetUnsettled:input_type -> edgeward.v1.GetUnsettledRequest
+	81,  // 102: edgeward.v1.Cluster.ListRecords:input_type -> edgeward.v1.ListRecordsRequest
+	83,  // 103: edgeward.v1.Cluster.ListCopiedNames:input_type -> edgeward.v1.ListCopiedNamesRequest
+	86,  // 104: edgeward.v1.Cluster.InspectPartitions:input_type -> edgeward.v1.InspectPartitionsRequest
+	88,  // 105: edgeward.v1.Cluster.FenceZone:input_type -> edgeward.v1.FenceZoneRequest
+	90,  // 106: edgeward.v1.Cluster.WriteOffPartition:input_type -> edgeward.v1.WriteOffPartitionRequest
+	92,  // 107: edgeward.v1.Cluster.RefoundDirectory:input_type -> edgeward.v1.RefoundDirectoryRequest
+	13,  // 108: edgeward.v1.Cluster.GetTopology:output_type -> edgeward.v1.Topology
+	37,  // 109: edgeward.v1.Cluster.GetStatus:output_type -> edgeward.v1.NodeStatus
+	15,  // 110: edgeward.v1.Cluster.ListKeyspaces:output_type -> edgeward.v1.ListKeyspacesResponse
+	16,  // 111: edgeward.v1.Cluster.CreateKeyspace:output_type -> edgeward.v1.Keyspace
+	16,  // 112: edgeward.v1.Cluster.AlterKeyspace:output_type -> edgeward.v1.Keyspace
+	19,  // 113: edgeward.v1.Cluster.DropKeyspace:output_type -> edgeward.v1.DropKeyspaceResponse
+	50,  // 114: edgeward.v1.Cluster.ListPartitions:output_type -> edgeward.v1.ListPartitionsResponse
+	24,  // 115: edgeward.v1.Cluster.ListSigningKeys:output_type -> edgeward.v1.ListSigningKeysResponse
+	22,  // 116: edgeward.v1.Cluster.AddSigningKey:output_type -> edgeward.v1.SigningKey
+	22,  // 117: edgeward.v1.Cluster.RetireSigningKey:output_type -> edgeward.v1.SigningKey
+	27,  // 118: edgeward.v1.Cluster.RevokeToken:output_type -> edgeward.v1.RevokeTokenResponse
+	43,  // 119: edgeward.v1.Cluster.GetTopologyFile:output_type -> edgeward.v1.TopologyFile
+	43,  // 120: edgeward.v1.Cluster.ApplyTopologyFile:output_type -> edgeward.v1.TopologyFile
+	43,  // 121: edgeward.v1.Cluster.SetNodeState:output_type -> edgeward.v1.TopologyFile
+	46,  // 122: edgeward.v1.Cluster.GetReliance:output_type -> edgeward.v1.Reliance
+	48,  // 123: edgeward.v1.Cluster.Finalize:output_type -> edgeward.v1.FinalizeResponse
+	29,  // 124: edgeward.v1.Cluster.Vouch:output_type -> edgeward.v1.VouchResponse
+	31,  // 125: edgeward.v1.Cluster.AcceptTime:output_type -> edgeward.v1.AcceptTimeResponse
+	33,  // 126: edgeward.v1.Cluster.InstallCertificate:output_type -> edgeward.v1.InstallCertificateResponse
+	35,  // 127: edgeward.v1.Cluster.OpenSuccessor:output_type -> edgeward.v1.OpenSuccessorResponse
+	53,  // 128: edgeward.v1.Cluster.IdentifyCluster:output_type -> edgeward.v1.IdentifyClusterResponse
+	58,  // 129: edgeward.v1.Cluster.ExportPartition:output_type -> edgeward.v1.ExportPartitionResponse
+	60,  // 130: edgeward.v1.Cluster.ExportChanges:output_type -> edgeward.v1.ExportChangesResponse
+	62,  // 131: edgeward.v1.Cluster.KeepChanges:output_type -> edgeward.v1.KeepChangesResponse
+	64,  // 132: edgeward.v1.Cluster.MarkRecorder:output_type -> edgeward.v1.MarkRecorderResponse
+	68,  // 133: edgeward.v1.Cluster.TrackRestore:output_type -> edgeward.v1.TrackRestoreResponse
+	70,  // 134: edgeward.v1.Cluster.BeginEditions:output_type -> edgeward.v1.Editions
+	70,  // 135: edgeward.v1.Cluster.AdvanceEditions:output_type -> edgeward.v1.Editions
+	73,  // 136: edgeward.v1.Cluster.SealPartitions:output_type -> edgeward.v1.SealPartitionsResponse
+	75,  // 137: edgeward.v1.Cluster.ErasePartition:output_type -> edgeward.v1.ErasePartitionResponse
+	78,  // 138: edgeward.v1.Cluster.RestorePartition:output_type -> edgeward.v1.RestorePartitionResponse
+	80,  // 139: edgeward.v1.Cluster.GetUnsettled:output_type -> edgeward.v1.GetUnsettledResponse
+	82,  // 140: edgeward.v1.Cluster.ListRecords:output_type -> edgeward.v1.ListRecordsResponse
+	85,  // 141: edgeward.v1.Cluster.ListCopiedNames:output_type -> edgeward.v1.ListCopiedNamesResponse
+	87,  // 142: edgeward.v1.Cluster.InspectPartitions:output_type -> edgeward.v1.InspectPartitionsResponse
+	89,  // 143: edgeward.v1.Cluster.FenceZone:output_type -> edgeward.v1.FenceZoneResponse
+	91,  // 144: edgeward.v1.Cluster.WriteOffPartition:output_type -> edgeward.v1.WriteOffPartitionResponse
+	93,  // 145: edgeward.v1.Cluster.RefoundDirectory:output_type -> edgeward.v1.RefoundDirectoryResponse
+	108, // [108:146] is the sub-list for method output_type
+	70,  // [70:108] is the sub-list for method input_type
 	70,  // [70:70] is the sub-list for extension type_name
 	70,  // [70:70] is the sub-list for extension extendee
 	0,   // [0:70] is the sub-list for field type_name
@@ -8852,16 +8975,17 @@ func file_edgeward_v1_cluster_proto_init() {
 	file_edgeward_v1_cluster_proto_msgTypes[55].OneofWrappers = []any{}
 	file_edgeward_v1_cluster_proto_msgTypes[59].OneofWrappers = []any{}
 	file_edgeward_v1_cluster_proto_msgTypes[68].OneofWrappers = []any{}
-	file_edgeward_v1_cluster_proto_msgTypes[71].OneofWrappers = []any{}
-	file_edgeward_v1_cluster_proto_msgTypes[90].OneofWrappers = []any{}
-	file_edgeward_v1_cluster_proto_msgTypes[97].OneofWrappers = []any{}
+	file_edgeward_v1_cluster_proto_msgTypes[70].OneofWrappers = []any{}
+	file_edgeward_v1_cluster_proto_msgTypes[73].OneofWrappers = []any{}
+	file_edgeward_v1_cluster_proto_msgTypes[91].OneofWrappers = []any{}
+	file_edgeward_v1_cluster_proto_msgTypes[99].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_edgeward_v1_cluster_proto_rawDesc), len(file_edgeward_v1_cluster_proto_rawDesc)),
 			NumEnums:      12,
-			NumMessages:   104,
+			NumMessages:   106,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

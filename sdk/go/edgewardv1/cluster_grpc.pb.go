@@ -54,6 +54,7 @@ const (
 	Cluster_SealPartitions_FullMethodName     = "/edgeward.v1.Cluster/SealPartitions"
 	Cluster_ErasePartition_FullMethodName     = "/edgeward.v1.Cluster/ErasePartition"
 	Cluster_RestorePartition_FullMethodName   = "/edgeward.v1.Cluster/RestorePartition"
+	Cluster_GetUnsettled_FullMethodName       = "/edgeward.v1.Cluster/GetUnsettled"
 	Cluster_ListRecords_FullMethodName        = "/edgeward.v1.Cluster/ListRecords"
 	Cluster_ListCopiedNames_FullMethodName    = "/edgeward.v1.Cluster/ListCopiedNames"
 	Cluster_InspectPartitions_FullMethodName  = "/edgeward.v1.Cluster/InspectPartitions"
@@ -139,6 +140,9 @@ type ClusterClient interface {
 	ErasePartition(ctx context.Context, in *ErasePartitionRequest, opts ...grpc.CallOption) (*ErasePartitionResponse, error)
 	// Loads one part of a partition, which serves nobody from the first part to the last.
 	RestorePartition(ctx context.Context, in *RestorePartitionRequest, opts ...grpc.CallOption) (*RestorePartitionResponse, error)
+	// Waits until none of this very node's replicas in a keyspace can commit what a silent or a deposed leader has
+	// proposed. Nodes ask it of each other before a feed's group begins.
+	GetUnsettled(ctx context.Context, in *GetUnsettledRequest, opts ...grpc.CallOption) (*GetUnsettledResponse, error)
 	// One page of the names of the partitions that this very node has a record of.
 	ListRecords(ctx context.Context, in *ListRecordsRequest, opts ...grpc.CallOption) (*ListRecordsResponse, error)
 	// One page of what this very node has copied from partitions of the directory, or from registries.
@@ -474,6 +478,16 @@ func (c *clusterClient) RestorePartition(ctx context.Context, in *RestorePartiti
 	return out, nil
 }
 
+func (c *clusterClient) GetUnsettled(ctx context.Context, in *GetUnsettledRequest, opts ...grpc.CallOption) (*GetUnsettledResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(GetUnsettledResponse)
+	err := c.cc.Invoke(ctx, Cluster_GetUnsettled_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *clusterClient) ListRecords(ctx context.Context, in *ListRecordsRequest, opts ...grpc.CallOption) (*ListRecordsResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ListRecordsResponse)
@@ -611,6 +625,9 @@ type ClusterServer interface {
 	ErasePartition(context.Context, *ErasePartitionRequest) (*ErasePartitionResponse, error)
 	// Loads one part of a partition, which serves nobody from the first part to the last.
 	RestorePartition(context.Context, *RestorePartitionRequest) (*RestorePartitionResponse, error)
+	// Waits until none of this very node's replicas in a keyspace can commit what a silent or a deposed leader has
+	// proposed. Nodes ask it of each other before a feed's group begins.
+	GetUnsettled(context.Context, *GetUnsettledRequest) (*GetUnsettledResponse, error)
 	// One page of the names of the partitions that this very node has a record of.
 	ListRecords(context.Context, *ListRecordsRequest) (*ListRecordsResponse, error)
 	// One page of what this very node has copied from partitions of the directory, or from registries.
@@ -728,6 +745,9 @@ func (UnimplementedClusterServer) ErasePartition(context.Context, *ErasePartitio
 }
 func (UnimplementedClusterServer) RestorePartition(context.Context, *RestorePartitionRequest) (*RestorePartitionResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method RestorePartition not implemented")
+}
+func (UnimplementedClusterServer) GetUnsettled(context.Context, *GetUnsettledRequest) (*GetUnsettledResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetUnsettled not implemented")
 }
 func (UnimplementedClusterServer) ListRecords(context.Context, *ListRecordsRequest) (*ListRecordsResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListRecords not implemented")
@@ -1326,6 +1346,24 @@ func _Cluster_RestorePartition_Handler(srv interface{}, ctx context.Context, dec
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Cluster_GetUnsettled_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(GetUnsettledRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ClusterServer).GetUnsettled(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Cluster_GetUnsettled_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ClusterServer).GetUnsettled(ctx, req.(*GetUnsettledRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Cluster_ListRecords_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(ListRecordsRequest)
 	if err := dec(in); err != nil {
@@ -1564,6 +1602,10 @@ var Cluster_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "RestorePartition",
 			Handler:    _Cluster_RestorePartition_Handler,
+		},
+		{
+			MethodName: "GetUnsettled",
+			Handler:    _Cluster_GetUnsettled_Handler,
 		},
 		{
 			MethodName: "ListRecords",

@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, bail, ensure};
+use edgeward_client::api::IdentifyClusterResponse;
 
 use crate::clock::timestamp;
 use crate::image::edition_number;
@@ -55,7 +56,8 @@ impl<'a> Choice<'a> {
         target: &Target,
     ) -> Result<Self> {
         let every = Trail::every_in(root).await?;
-        let own_id = identify(admin, named, target).await?;
+        let IdentifyClusterResponse { id: own_id, dropped_ms } =
+            identify(admin, named, target).await?;
         let (trails, is_second_best, ended, misdated) = Default::default();
         let mut this = Self { root, as_of_ms, trails, is_second_best, ended, misdated };
         let mut clusters = BTreeMap::<_, Vec<_>>::new();
@@ -84,10 +86,13 @@ impl<'a> Choice<'a> {
             return Err(first_error.expect("there is some trail"));
         };
         for (at, trail) in trails.into_iter().enumerate() {
-            // One that has been dropped comes back if it was still followed at the moment.
+            // One that has been dropped comes back if it was still there at the moment. `bf22d2d2` does not say when that was.
+            let was_there = async || match dropped_ms.get(trail.keyspace()) {
+                Some(at_ms) => Ok(*at_ms > as_of_ms),
+                None => trail.goes_beyond(as_of_ms).await,
+            };
             if (at == 0 || !is_own || admin.newest_keyspace(trail.keyspace()).await?.is_some())
-                || trail.goes_beyond(as_of_ms).await?
-                    && trail.base(|it| this.suits(it)).await?.is_some()
+                || was_there().await? && trail.base(|it| this.suits(it)).await?.is_some()
             {
                 this.trails.push(trail);
             }
@@ -196,13 +201,17 @@ fn blank_after(Backup { place, manifest }: &Backup, edition: u64) -> Backup {
     Backup { place: place.clone(), manifest }
 }
 
-/// The cluster's ID. A token may have only some keyspaces, and the one to rewind may be yet to be created.
-async fn identify(admin: &Admin, named: Option<&str>, target: &Target) -> Result<String> {
+/// A token may have only some keyspaces, and the one to rewind may be yet to be created.
+async fn identify(
+    admin: &Admin,
+    named: Option<&str>,
+    target: &Target,
+) -> Result<IdentifyClusterResponse> {
     let listed = admin.client.keyspaces().await?;
     let is_meant = |name: &str| Some(name) == named || Some(name) == target.into.as_deref();
     let Some(keyspace) = listed.iter().find(|it| is_meant(&it.name)).or(listed.first()) else {
         bail!("the token may read no keyspace");
     };
     admin.now(&keyspace.name).await?;
-    Ok(admin.cluster_id(&keyspace.name).await?)
+    Ok(admin.identify(&keyspace.name).await?)
 }

@@ -47,6 +47,7 @@ pub(super) struct Course {
     is_erased: bool,
     /// Whether the recorder's word must do in place of the partition's.
     is_vouched_for: bool,
+    has_seal: bool,
     dates: Dates,
 }
 
@@ -127,6 +128,7 @@ impl Course {
             is_born_late,
             is_erased,
             is_vouched_for: false,
+            has_seal: false,
             dates: Dates::default(),
         }
     }
@@ -144,6 +146,7 @@ impl Course {
         if matches!(event, Event::Change | Event::Restored | Event::Replaced) {
             self.note_version(version);
         }
+        self.has_seal |= event == Event::Replaced;
         if event == Event::Restored {
             self.restores.insert(version, Restore { is_late, next: next_of(record) });
         }
@@ -284,6 +287,11 @@ impl Course {
 
     fn limit(&self) -> Option<(Point, Next)> {
         self.late.first_key_value().map(|(point, next)| (*point, *next))
+    }
+
+    /// Whether the cluster has it, and the trail has no seal of it.
+    pub(super) fn lacks_seal(&self) -> bool {
+        matches!(self.now, Now::Is { is_deleted: false, .. }) && !self.has_seal
     }
 
     pub(super) fn has_late_record(&self) -> bool {

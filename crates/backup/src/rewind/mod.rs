@@ -75,9 +75,13 @@ impl Rewind {
             for start in starts {
                 keyspaces.push(Past::ask(admin, start, target, &mut moment).await?);
             }
-            let mut all_fit = true;
             for past in &mut keyspaces {
-                if let Some(unfit) = past.survey(admin, target, &mut moment, &progress).await? {
+                past.survey(admin, target, &mut moment, &progress).await?;
+            }
+            let (open, mut all_fit) =
+                (Vec::from_iter(keyspaces.iter().flat_map(Past::open_to)), true);
+            for past in &mut keyspaces {
+                if let Some(unfit) = past.judge_base(&open, &moment) {
                     choice.pass_over(&past.base, unfit);
                     all_fit = false;
                 }

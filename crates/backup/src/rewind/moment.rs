@@ -109,6 +109,8 @@ impl Moment {
         let (partition, &FeedRecord { version, time_ms, was_empty, .. }) =
             (self.number(&name), record);
         let when = match if record.event() == Event::State { file_ms } else { time_ms } {
+            // A rewind that begins from this edition comes before its end, even if this partition was sealed.
+            at_ms if at_ms <= self.time_ms && record.event() == Event::Replaced => When::Late,
             at_ms if at_ms <= self.time_ms => When::Early,
             at_ms if at_ms <= self.present_ms => When::Late,
             _ => When::Unknown,

@@ -7,7 +7,6 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use bytes::Bytes;
-use edgeward_client::api::keyspace::State;
 use edgeward_client::api::list_partitions_response::Entry;
 use edgeward_client::api::{FeedRecord, ends_at_ms, is_registry};
 use edgeward_client::{Error, TransferKey};
@@ -47,6 +46,8 @@ pub(super) struct Past {
     /// The one in which the backup was taken.
     span: Span,
     present: Present,
+    /// Once it has been surveyed.
+    service: Service,
     /// The images that take the place of the backup's. It holds no others in memory.
     changed: BTreeMap<Bytes, Image>,
     pub(super) doubts: Vec<String>,
@@ -58,7 +59,6 @@ pub(super) struct Past {
 struct Present {
     /// The number of the one that serves. `None` if the backup is another cluster's.
     serving: Option<u64>,
-    is_sealing: bool,
     /// Of the backup's. The trail stands in for the catalog once that is dropped.
     successor: Option<Successor>,
     /// Where each partition is now. `None` if the edition is not there.
@@ -88,6 +88,7 @@ impl Past {
             is_blank,
             span,
             present,
+            service: Service::Unknown,
             changed,
             doubts,
             later_trades,
@@ -96,7 +97,6 @@ impl Past {
             && admin.cluster_id(&this.name).await? == this.trail.cluster_id()
         {
             this.present.serving = Some(edition_number(&serving.edition));
-            this.present.is_sealing = serving.state() == State::Sealing;
             if let Some(own) = admin.newest_keyspace(this.manifest().address()).await? {
                 let number = Some(own.replaced_by).filter(|it| *it > 0);
                 this.present.successor = number.map(|number| Successor { number, is_sure: true });
@@ -194,12 +194,14 @@ impl Past {
         Ok(())
     }
 
-    /// Whether the cluster says that the recorder is past the moment. It drops no edition before that is so.
+    /// Whether the cluster says that the recorder is past the moment. It drops no edition before that is so, unless the group has been removed.
     async fn await_recorder(&self, admin: &Admin) -> Result<bool> {
         let label = self.trail.label().await?.filter(|_| self.span.until_ms.is_none());
         let Some(label) = label else { return Ok(false) };
         if self.present.zones.is_none() {
-            return Ok(self.present.serving.is_some());
+            let feed = admin.newest_keyspace(&self.name).await?.and_then(|it| it.feed);
+            let has_group = feed.is_some_and(|it| it.groups.contains(&label.group));
+            return Ok(self.present.serving.is_some() && has_group);
         }
         let feed = admin.client.feed(&*self.name, label.group);
         let age = Duration::from_millis(admin.clock.now().ms.saturating_sub(self.as_of_ms));
@@ -236,7 +238,7 @@ impl Past {
         target: &Target,
         moment: &mut Moment,
         progress: impl Fn(u64, u64),
-    ) -> Result<Option<Unfit>> {
+    ) -> Result<()> {
         let is_recorded = self.await_recorder(admin).await?;
         let saved = |image: &Image| {
             if target.wants(&image.name) {
@@ -250,8 +252,8 @@ impl Past {
         let (name, edition) = (self.name.clone(), edition_number(self.manifest().address()));
         let mut succession = Succession::new(edition, self.as_of_ms);
         moment.present_ms = admin.clock.now().ms + LISTING_MS;
-        let note = |filed, it: FeedRecord| {
-            succession.note(&it);
+        let note = |filed: Filed, it: FeedRecord| {
+            succession.note(filed.written_ms, &it);
             self.is_own(&it, target).then(|| moment.note_filed(&name, (filed, passed_ms), it));
         };
         let Links { missing, are_whole } = self.visit(u64::MAX, progress, note).await?;
@@ -263,9 +265,7 @@ impl Past {
             Coverage { passed_ms, may_be_pruned, stands_alone },
             |name, version| erasures.took(name, version),
         );
-        if let Some(unfit) = self.judge_base(&succession, moment) {
-            return Ok(Some(unfit));
-        }
+        self.note_service(&succession, moment);
         // A partition that has no record may have had a whole life that the trail lacks.
         if !is_recorded && passed_ms.is_none() && !moment.is_passed_by(&name, &target.partitions) {
             self.doubt(match self.span.until_ms {
@@ -299,30 +299,44 @@ impl Past {
                 "a partition of {name} may have been lost with its entry before the recorder had heard of it"
             ));
         }
-        Ok(None)
+        Ok(())
     }
 
-    fn judge_base(&mut self, succession: &Succession, moment: &Moment) -> Option<Unfit> {
-        let (name, edition) = (self.name.clone(), self.manifest().address().to_owned());
-        let any = |has: fn(&Course) -> bool| {
-            moment.courses().iter().any(|it| it.name.keyspace == name && has(it))
-        };
-        let Present { serving, is_sealing, successor, .. } = self.present;
+    fn any_course(&self, moment: &Moment, has: fn(&Course) -> bool) -> bool {
+        moment.courses().iter().any(|it| it.name.keyspace == self.name && has(it))
+    }
+
+    fn note_service(&mut self, succession: &Succession, moment: &Moment) {
+        let Present { serving, successor, .. } = self.present;
         let seen = succession.successor(serving).map(|number| Successor { number, is_sure: false });
         self.present.successor = successor.or(seen);
-        let is_serving = serving.map(|it| it == edition_number(&edition) && !is_sealing);
-        let had_served = self.manifest().serving == Some(true) && !self.is_blank;
-        let is_known = match succession.judge(is_serving, had_served) {
-            Service::Ended(at_ms) => {
-                return Some(Unfit::Replaced(Replacement {
-                    at_ms,
-                    successor: self.present.successor.map(|it| it.number),
-                }));
+        let is_serving = serving.map(|it| it == self.start().0);
+        // Below level 5 no backup says so, but a recorder's own are of the edition that serves.
+        let is_own = self.manifest().name.ends_with(&self.trail.suffix_of_own_backups());
+        let had_served = self.manifest().serving.unwrap_or(is_own) && !self.is_blank;
+        let lacks_seal = self.any_course(moment, Course::lacks_seal);
+        self.service = succession.judge(is_serving, had_served, lacks_seal);
+    }
+
+    /// The restore that had yet to seal some of it at the moment.
+    pub(super) fn open_to(&self) -> Option<u64> {
+        self.present.successor.filter(|_| self.service == Service::Open).map(|it| it.number)
+    }
+
+    /// Once all keyspaces are surveyed. `open` has the restores that some are [open to](Self::open_to).
+    pub(super) fn judge_base(&mut self, open: &[u64], moment: &Moment) -> Option<Unfit> {
+        let (edition, successor) =
+            (self.manifest().address().to_owned(), self.present.successor.map(|it| it.number));
+        let any = |has| self.any_course(moment, has);
+        let is_known = match self.service {
+            Service::Sealed(_) if successor.is_some_and(|it| open.contains(&it)) => true,
+            Service::Sealed(at_ms) | Service::Ended(at_ms) => {
+                return Some(Unfit::Replaced(Replacement { at_ms, successor }));
             }
             _ if !self.manifest().agreed_time && any(Course::is_saved_late) => {
                 return Some(Unfit::Misdated);
             }
-            service => service == Service::Served,
+            service => service != Service::Unknown,
         };
         // Only the partitions themselves can show that the trail has all that was loaded.
         let is_loaded =

@@ -13,7 +13,8 @@ use edgeward_api::cluster_client::ClusterClient;
 use edgeward_api::console_client::ConsoleClient;
 use edgeward_api::get_overview_request::Scope;
 use edgeward_api::{
-    GetOverviewRequest, GetStatusRequest, NodeStatus, OpenSuccessorRequest, Overview,
+    GetOverviewRequest, GetStatusRequest, GetUnsettledRequest, GetUnsettledResponse, NodeStatus,
+    OpenSuccessorRequest, Overview,
 };
 use edgeward_topology::NodeId;
 use hyper_util::rt::TokioIo;
@@ -62,6 +63,20 @@ impl OtherNodes {
         let ask = async {
             let request = self.request(GetStatusRequest {})?;
             Ok(ClusterClient::new(self.channel(node).await?).get_status(request).await?)
+        };
+        self.within(limit, node, ask).await
+    }
+
+    /// Likewise.
+    pub(super) async fn unsettled(
+        &self,
+        node: NodeId,
+        request: GetUnsettledRequest,
+        limit: Duration,
+    ) -> Option<GetUnsettledResponse> {
+        let ask = async {
+            let request = self.request(request)?;
+            Ok(ClusterClient::new(self.channel(node).await?).get_unsettled(request).await?)
         };
         self.within(limit, node, ask).await
     }

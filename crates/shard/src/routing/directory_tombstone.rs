@@ -276,6 +276,7 @@ pub(super) fn answer(
         | Operation::LearnEnd(_)
         | Operation::Feed(_)
         | Operation::Recent(_)
+        | Operation::Unsettled { .. }
         | Operation::Records { .. } => return Some(Err(Failure::NoSuchPartition)),
         Operation::Read(read) => nothing(read),
     };

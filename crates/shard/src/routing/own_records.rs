@@ -1,7 +1,7 @@
 //! The requests that a node answers from its own records, whoever leads. A recovery asks most of these.
 
 use edgeward_cluster::View;
-use edgeward_partition::{DirectoryTask, Input, read_own_state};
+use edgeward_partition::{DirectoryTask, Input, Partition, read_own_state};
 use edgeward_schema::creation::is_spent;
 use edgeward_schema::issued::registry_zone;
 use edgeward_schema::{Address, Answer, Descriptor, Failure, Operation, Request};
@@ -24,6 +24,7 @@ pub(super) fn suffice_for(operation: &Operation) -> bool {
             | Operation::ExportPieces { .. }
             | Operation::Adopt(_)
             | Operation::LearnEnd(_)
+            | Operation::Unsettled { .. }
             | Operation::Records { .. }
             | Operation::Recent(_)
             | Operation::Export { own_copy: true, .. }
@@ -49,7 +50,15 @@ pub(super) fn answer(
     };
     match (&request.operation, index) {
         (Operation::Records { start, only_forked }, _) => {
-            Some(Ok(names(&request.address, *start, *only_forked, partitions)))
+            let is_wanted = |it: &Partition| match it.replica().acceptor() {
+                acceptor if *only_forked => acceptor.is_forked(),
+                acceptor => !is_spent(acceptor.intents().floor()),
+            };
+            Some(Ok(names(&request.address, *start, is_wanted, partitions)))
+        }
+        (Operation::Unsettled { start, silent }, _) => {
+            let is_wanted = |it: &Partition| it.survey().is_unsettled(silent, view);
+            Some(Ok(names(&request.address, *start, is_wanted, partitions)))
         }
         (Operation::Recent(recent), Some(index)) => {
             let found =
@@ -86,17 +95,21 @@ pub(super) fn answer(
 }
 
 /// A record keeps its index until the node restarts.
-fn names(like: &Address, start: u32, only_forked: bool, partitions: &Partitions) -> Answer {
+fn names(
+    like: &Address,
+    start: u32,
+    is_wanted: impl Fn(&Partition) -> bool,
+    partitions: &Partitions,
+) -> Answer {
     let (table, zone) = (partitions.table(), registry_zone(like.name()));
     let end = start.saturating_add(RECORDS_AT_ONCE).min(table.len() as u32);
     let name = |index| {
-        let acceptor = table[index].replica().acceptor();
-        let floor = (acceptor.is_forked() || !only_forked).then(|| acceptor.intents().floor())?;
-        let descriptor = Descriptor::of(floor);
+        let partition: &Partition = &table[index];
+        let descriptor = Descriptor::of(partition.replica().acceptor().intents().floor());
         let born_in = descriptor.issued_name().map(|name| name.zone);
-        let is_wanted =
+        let is_like =
             *descriptor.keyspace == **like.keyspace() && (zone.is_none() || zone == born_in);
-        (is_wanted && (only_forked || !is_spent(floor))).then(|| descriptor.name.to_vec().into())
+        (is_like && is_wanted(partition)).then(|| descriptor.name.to_vec().into())
     };
     let indexes = (start..end).map(Index).filter(|index| !table.is_vacant(*index));
     Answer::Records(

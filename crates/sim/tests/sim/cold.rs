@@ -88,7 +88,8 @@ fn next_operation(before: &Operation, cluster: &mut Cluster) -> Option<Operation
         Operation::ReleaseFork => Operation::InspectLog,
         Operation::InspectLog => Operation::ExportPieces { start },
         Operation::ExportPieces { .. } => Operation::Records { start: 0, only_forked: false },
-        Operation::Records { .. } => Operation::Adopt(Box::new((*catalog).clone())),
+        Operation::Records { .. } => Operation::Unsettled { start: 0, silent: [].into() },
+        Operation::Unsettled { .. } => Operation::Adopt(Box::new((*catalog).clone())),
         Operation::Adopt(_) | Operation::LearnEnd(_) | Operation::Recent(_) => return None,
     })
 }

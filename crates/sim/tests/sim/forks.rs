@@ -161,17 +161,80 @@ fn a_kill_leaves_no_fork_of_a_partition_that_was_only_deleted() -> Result<(), Vi
     Ok(())
 }
 
-/// The third node has the only true copy.
+/// Versions leap after a whole restore, as they do after a loss.
+#[test]
+fn a_name_that_was_deleted_twice_after_a_restore_leaves_no_fork() -> Result<(), Violation> {
+    let mut plan = Plan::calm([1, 5, 1], &[Tolerance::LOCAL]);
+    (plan.result_ttl_ms, plan.settings.placement.follow) = (2000, false);
+    let mut cluster = Cluster::start(plan)?;
+    cluster.put(0)?;
+    cluster.settle()?;
+    let leader = cluster.leader(0).expect("it has settled");
+    let away = (cluster.members(0) - leader).iter().next().expect("there are three");
+    cluster.raise_first_version(0)?;
+    // It retires before the node is missed, and no later generation has that as a member.
+    cluster.delete(0)?;
+    cluster.inflict(Harm::Kill.on(away));
+    cluster.wait(15_000)?;
+    cluster.put(0)?;
+    cluster.delete(0)?;
+    cluster.wait(15_000)?;
+    cluster.heal();
+    cluster.wait(30_000)?;
+    let floor = cluster.replica(away, 0).expect("it runs").acceptor().intents().floor();
+    assert_eq!(floor.ballot.generation, 3);
+    assert_eq!(forked(&cluster), Nodes::default());
+    Ok(())
+}
+
 #[test]
 fn a_true_copy_is_kept_however_many_elections_follow_an_operators_word() -> Result<(), Violation> {
-    let mut plan = Plan::calm([1, 3, 1], &[Tolerance::LOCAL]);
+    keeps_the_true_copy_although(3, |cluster| {
+        for _ in 0..10 {
+            assert!(cluster.try_put(NodeId(0), 0)?.is_ok());
+            let leader = cluster.leader(0).expect("it has just committed");
+            cluster.inflict_for(Harm::Kill.on(leader), 100);
+            cluster.wait(5000)?;
+        }
+        Ok(())
+    })
+}
+
+#[test]
+fn it_is_kept_if_the_other_history_has_ended_and_its_name_been_used_again() -> Result<(), Violation>
+{
+    for (is_used_again, has_new_catalog) in [(false, false), (true, false), (true, true)] {
+        keeps_the_true_copy_although(5, |cluster| {
+            cluster.delete(0)?;
+            cluster.wait(300_000)?;
+            assert!(cluster.leader(0).is_none());
+            assert!(!is_used_again || cluster.try_put(NodeId(0), 0)?.is_ok());
+            if has_new_catalog {
+                cluster.add_keyspace(Tolerance { f_d: 0, f_z: 0 })
+            } else {
+                Ok(())
+            }
+        })?;
+    }
+    Ok(())
+}
+
+/// One node has the only true copy, and is down while `then` is done. Among over three, the others forget that they had moved it there.
+fn keeps_the_true_copy_although(
+    nodes: usize,
+    then: impl FnOnce(&mut Cluster) -> Result<(), Violation>,
+) -> Result<(), Violation> {
+    let mut plan = Plan::calm([1, nodes, 1], &[Tolerance::LOCAL]);
     plan.settings.placement.follow = false;
-    let (mut cluster, last) = (Cluster::start(plan)?, NodeId(2));
-    let old = cluster.all() - last;
+    let mut cluster = Cluster::start(plan)?;
     cluster.put(0)?;
     cluster.move_to(0, NodeId(0))?;
     cluster.settle()?;
+    let outsider = (cluster.all() - cluster.members(0)).iter().next();
+    let last = outsider.unwrap_or(NodeId(2));
+    let old = cluster.all() - last;
     let backups = Vec::from_iter(old.iter().map(|node| cluster.take_backup(node)));
+    outsider.into_iter().try_for_each(|node| cluster.move_to(0, node))?;
     (0..3).try_for_each(|_| cluster.put(0))?;
     cluster.wait(2000)?;
     cluster.excuse_forks();
@@ -180,12 +243,7 @@ fn a_true_copy_is_kept_however_many_elections_follow_an_operators_word() -> Resu
     backups.into_iter().for_each(|it| cluster.put_back_from(it));
     cluster.adopt(old);
     cluster.wait(5000)?;
-    for _ in 0..10 {
-        assert!(cluster.try_put(NodeId(0), 0)?.is_ok());
-        let leader = cluster.leader(0).expect("it has just committed");
-        cluster.inflict_for(Harm::Kill.on(leader), 100);
-        cluster.wait(5000)?;
-    }
+    then(&mut cluster)?;
     cluster.heal();
     cluster.wait(10_000)?;
     assert_eq!(forked(&cluster), last.into());

@@ -1,8 +1,9 @@
 //! A node that was away when a feed's group began commits no later write without it, however it comes to lead.
 
 use edgeward_node::feed::Poll;
-use edgeward_node::{Answer, Operation};
-use edgeward_sim::{Cluster, Harm, Plan, Violation, Way};
+use edgeward_node::{Address, Answer, Operation};
+use edgeward_sim::{Ambush, Blow, Cluster, Harm, Plan, Step, Violation, Way};
+use edgeward_store::{Read, Version};
 use edgeward_topology::{NodeId, Tolerance, ZoneId};
 
 const LOCAL: Tolerance = Tolerance::LOCAL;
@@ -88,5 +89,53 @@ fn so_does_the_second_write_of_one_whose_first_ballot_it_had_begun() -> Result<(
         cluster.try_put(AWAY, partition)?.expect("its links are back");
         assert_eq!(fed(&mut cluster)?, 1, "with a lag of {lag_ms} ms");
     }
+    Ok(())
+}
+
+/// What `keyspace alter` asks each node that answers.
+fn is_unsettled(cluster: &mut Cluster, node: NodeId) -> Result<bool, Violation> {
+    let (edition, silent) = (cluster.address(0).keyspace().clone(), [AWAY].into());
+    let (address, ask) =
+        (Address::new(edition, Default::default()), Operation::Unsettled { start: 0, silent });
+    let call = cluster.begin_asking(None, node, &address, ask);
+    cluster.wait_until(|it| it.answer_to(call).is_some())?;
+    Ok(!matches!(cluster.answer_to(call), Some(Ok(Answer::Records(it, None))) if it.is_empty()))
+}
+
+fn version(cluster: &mut Cluster, node: NodeId) -> Result<Version, Violation> {
+    match cluster.ask(node, 0, Operation::Read(Read::Get { key: "k00".into() }))? {
+        Ok(Answer::Found(found)) => Ok(found.version),
+        other => panic!("{other:?}"),
+    }
+}
+
+#[test]
+fn its_old_writes_stay_out_although_its_successor_dies_as_the_group_begins() -> Result<(), Violation>
+{
+    let mut cluster = start()?;
+    cluster.move_to(0, AWAY)?;
+    cluster.settle()?;
+    let (before, others) = (version(&mut cluster, AWAY)?, cluster.zone(HOME) - AWAY);
+    cluster.isolate(AWAY);
+    for _ in 0..4 {
+        cluster.start_putting(AWAY, 0);
+        cluster.wait(20)?;
+    }
+    cluster.inflict(Harm::Pause.on(AWAY));
+    let keyspace = cluster.address(0).keyspace().clone();
+    cluster.add_feed(&keyspace, 1)?;
+    for _ in 0..40 {
+        cluster.lay(Ambush { step: Step::Collect, blow: Blow::Delay(300) });
+    }
+    let second = cluster.await_leader(0, others)?;
+    let third = (others - second).iter().next().expect("there are three");
+    while is_unsettled(&mut cluster, second)? || is_unsettled(&mut cluster, third)? {
+        cluster.wait(1)?;
+    }
+    cluster.heal();
+    cluster.isolate(second);
+    let node = cluster.await_leader(0, cluster.zone(HOME) - second)?;
+    cluster.wait(10_000)?;
+    assert_eq!(version(&mut cluster, node)?, before);
     Ok(())
 }

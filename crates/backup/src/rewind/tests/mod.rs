@@ -387,8 +387,10 @@ fn something_must_show_that_the_edition_of_a_backup_served_at_the_moment() {
     for (records, is_serving, expected) in [
         (&[][..], Some(true), Service::Served),
         (&[], Some(false), Service::Unknown),
-        (&[(5, Restored, 10), (0, Replaced, 15)], Some(false), Service::Ended(15)),
-        (&[(5, Restored, 10), (5, Change, 12), (0, Replaced, 25)], Some(false), Service::Served),
+        (&[(5, Restored, 10), (0, Replaced, 15)], Some(false), Service::Sealed(15)),
+        (&[(5, Restored, 10), (0, Replaced, 15), (0, Replaced, 25)], Some(false), Service::Open),
+        (&[(0, Replaced, 15)], Some(true), Service::Served),
+        (&[(5, Restored, 10), (5, Change, 12), (0, Replaced, 25)], Some(false), Service::Open),
         (&[(5, Change, 12)], Some(false), Service::Ended(12)),
         (&[(5, Change, 30)], Some(false), Service::Unknown),
         (&[(5, Restored, 10)], Some(false), Service::Unknown),
@@ -398,9 +400,10 @@ fn something_must_show_that_the_edition_of_a_backup_served_at_the_moment() {
         let mut succession = Succession::new(0, 20);
         for &(edition, event, time_ms) in records {
             let (event, request_id) = (event.into(), "a client's".into());
-            succession.note(&FeedRecord { edition, event, time_ms, request_id, ..<_>::default() });
+            succession
+                .note(40, &FeedRecord { edition, event, time_ms, request_id, ..<_>::default() });
         }
-        assert_eq!(succession.judge(is_serving, false), expected, "{records:?}");
+        assert_eq!(succession.judge(is_serving, false, false), expected, "{records:?}");
     }
 }
 

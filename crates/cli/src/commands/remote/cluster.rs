@@ -56,6 +56,9 @@ enum Action {
         /// Only start it
         #[arg(long)]
         no_wait: bool,
+        /// Give up the forked replicas that they had when they fell silent
+        #[arg(long)]
+        accept_loss: bool,
     },
     /// Call a drain off
     Undrain(Nodes),
@@ -138,7 +141,9 @@ impl Run for Args {
             }
         };
         let nodes = nodes.resolve(&topology)?;
-        let request = SetNodeStateRequest { nodes: numbers(&nodes), state: state.into() };
+        let accept_loss = matches!(self.action, Action::Drain { accept_loss: true, .. });
+        let request =
+            SetNodeStateRequest { nodes: numbers(&nodes), state: state.into(), accept_loss };
         let call = async |mut node: ClusterClient, it| node.set_node_state(it).await;
         let set = async {
             match request.state() {

@@ -137,6 +137,7 @@ impl Run for Args {
                     }
                 }
                 is_whole &= unpinned.is_empty() && risks.unasked.is_empty();
+                is_whole &= risks.untold.failures.is_empty();
                 report(subject, &replaced, before, output)?;
                 let fragments = replaced.iter().flat_map(|it| holdings.fragments(&it.partition));
                 fragments.for_each(|(backup, it)| warn_of_fragment(backup, it));
@@ -310,7 +311,19 @@ fn loss(replacement @ Replacement { partition, saved }: &Replacement) -> String 
 }
 
 /// Leaves out what the trails have shown already.
-fn warn_of_risks(Risks { named, unasked, forgetful }: &Risks, rolled: &Rolled) {
+fn warn_of_risks(Risks { named, unasked, forgetful, untold }: &Risks, rolled: &Rolled) {
+    let (count, left) = (untold.failures.len(), untold.left);
+    if let Some(first) = untold.failures.first() {
+        eprintln!(
+            "warning: the feed could not be told of the ends of {count} matches, such as {first}. Run this again."
+        );
+    }
+    if left > 0 {
+        eprintln!(
+            "warning: the feed is not told of {left} lost matches that are over, until this is run again after \
+             `edgeward cluster finalize`."
+        );
+    }
     named.difference(&rolled.risks).for_each(|risk| eprintln!("warning: {risk}."));
     let is_unshown =
         |it: &&String| it.split_once('/').is_none_or(|it| !rolled.followed.contains(it.0));

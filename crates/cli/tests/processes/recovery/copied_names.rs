@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use edgeward_client::api::feed_record::Event;
-use edgeward_client::api::{ListCopiedNamesRequest, edit, ends_at_ms};
+use edgeward_client::api::{InspectPartitionsRequest, ListCopiedNamesRequest, edit, ends_at_ms};
 use edgeward_client::{Partition, Reason};
 use edgeward_link::{Cut, Rules};
 use futures_util::future::try_join_all;
@@ -126,6 +126,38 @@ async fn a_group_is_told_of_every_match_that_ends_with_a_zone() {
     for game in all.iter().filter(|it| it.name() != natives[1].name()) {
         assert_eq!(refusal(&seen_by(&client, game)).await, Reason::Finished);
     }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn it_is_told_although_the_other_nodes_have_forgotten_matches_that_ended_at_that_time() {
+    let cluster = TestCluster::running(3, &[]);
+    cluster.run("keyspace create game --result-ttl 3s");
+    cluster.run("keyspace create other --result-ttl 3s");
+    cluster.run("keyspace alter game --feed index");
+    let (client, far) = (cluster.client().await, cluster.client_at("z2-s0").await);
+    let (middle, short) = (cluster.client_at("z1-s0").await, Duration::from_secs(10));
+    let neighbours =
+        async || [issue(&client, "other", short).await, issue(&middle, "other", short).await];
+    let (before, game) = (neighbours().await, issue(&far, "game", short).await);
+    let others = [before, neighbours().await].concat();
+    until_copied(&cluster, "z2", ("game", vec!["~issued~z2".into()]), std::slice::from_ref(&game))
+        .await;
+    cluster.zone("z2").into_iter().for_each(|node| cluster.kill(node).unwrap());
+    let partitions = others.iter().map(|it| it.name().clone()).collect();
+    let inspect =
+        InspectPartitionsRequest { keyspace: "other".into(), partitions, ..Default::default() };
+    for node in [cluster.zone("z0"), cluster.zone("z1")].concat() {
+        let (mut its, deadline) =
+            (client.cluster(Some(node.0.into())).await.unwrap(), Instant::now() + PATIENCE);
+        while !its.inspect_partitions(inspect.clone()).await.unwrap().get_ref().records.is_empty() {
+            assert!(Instant::now() < deadline, "{node} never forgot them");
+            sleep(Duration::from_millis(200)).await;
+        }
+    }
+    cluster.run("lost restore z2 --keyspace game --empty-if-missing --confirm z2");
+    let mut feed = client.feed("game", "index");
+    let records = timeout(PATIENCE, feed.next()).await.unwrap().unwrap();
+    assert_eq!(records[0].partition, game.name());
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

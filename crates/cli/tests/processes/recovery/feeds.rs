@@ -471,17 +471,28 @@ async fn a_leaderless_partition_of_another_keyspace_holds_up_no_group() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_node_that_hears_no_peer_holds_up_no_group() {
+async fn a_node_that_hears_no_peer_holds_up_no_group_and_leaves_nothing_out() {
     let cluster = TestCluster::running(1, &[]);
+    let (deaf, names) = (cluster.client_of(&[NodeId(2)], "z0-s2").await, ["ada", "bob", "eve"]);
+    let all = names.map(|it| deaf.partition("local", it));
+    for partition in &all {
+        partition.put("k", "1").await.unwrap();
+        partition.move_to("z0-s2").await.unwrap();
+    }
     let cuts = Cut::around_nodes(&[NodeId(2)], cluster.topology()).into();
     cluster.set_rules(&Rules { cuts, ..Rules::harmless() }).unwrap();
     // The root has a leader among the others by then.
     cluster.run("keyspace create later");
-    let mut alter =
-        cluster.operator_for("keyspace alter local --feed audit", Duration::from_secs(30));
+    let mut alter = cluster.operator("keyspace alter local --feed audit");
     let address = &cluster.topology().node(NodeId(0)).unwrap().client_address;
     let output = alter.env("EDGEWARD_ADDRESS", address).output().unwrap();
     assert!(output.status.success(), "{output:?}");
+    let writes = try_join_all(all.iter().map(|it| it.put("k", "2").into_future()));
+    tokio::join!(writes, async { cluster.set_rules(&Rules::harmless()).unwrap() }).0.unwrap();
+    let is_done = |it: &Told| names.iter().all(|name| !it.of(name).is_empty());
+    let told =
+        Told::default().by(&mut cluster.client().await.feed("local", "audit"), is_done).await;
+    assert!(told.0.values().flatten().all(|it| (it.event(), it.version) == (Event::Change, 2)));
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -101,25 +101,26 @@ async fn a_zone_with_forks_is_not_removed_until_they_are_saved() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_zone_that_falls_silent_with_forks_is_removed_only_by_a_new_drain() {
+async fn a_zone_that_falls_silent_with_forks_is_removed_only_if_their_loss_is_accepted() {
     let cluster = TestCluster::running(4, &[]);
     let ((_, backup), zone) = (ahead_of_its_backup(&cluster).await, cluster.zone("z2"));
     give_up(&cluster, "z2", &format!("--from {backup}"));
     cluster.start_and_wait();
     until_forked(&cluster, &zone);
-    cluster.run("cluster drain z2 --no-wait");
-    let until_refused_for = |cause: &str| {
-        until(cause, || {
+    for node in &zone {
+        cluster.until_logged(*node, "recorded whether this node has forks has_any=true");
+    }
+    zone.iter().for_each(|node| cluster.kill(*node).unwrap());
+    for _ in 0..2 {
+        cluster.run("cluster drain z2 --no-wait");
+        until("a refusal for the forks", || {
             let output = cluster.operator("cluster remove z2").output().unwrap();
             assert!(!output.status.success(), "{output:?}");
-            String::from_utf8_lossy(&output.stderr).contains(cause)
+            String::from_utf8_lossy(&output.stderr).contains("when it last answered")
         });
-    };
-    until_refused_for("forks release");
-    zone.iter().for_each(|node| cluster.kill(*node).unwrap());
-    until_refused_for("when it last answered");
-    cluster.run("cluster undrain z2");
-    cluster.run_to_last("cluster drain z2");
+        cluster.run("cluster undrain z2");
+    }
+    cluster.run_to_last("cluster drain z2 --accept-loss");
     cluster.run("cluster remove z2");
 }
 

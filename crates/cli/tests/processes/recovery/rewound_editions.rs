@@ -27,9 +27,10 @@ async fn a_moment_between_the_seals_of_two_keyspaces_has_both_on_one_side() {
         until("the recorder has the new edition", || has("state").is_some());
         has("replaced").unwrap()["time_ms"].as_u64().unwrap()
     };
-    let between = timestamp(first_seal("local/ada").min(first_seal("bank/vault")));
-    cluster.run(&rewind(&between));
-    assert_eq!(armed(&[&ada, &vault]).await, ["ada"]);
+    let seals = ["local/ada", "bank/vault"].map(first_seal);
+    cluster.run(&rewind(&timestamp(seals[0].min(seals[1]))));
+    // The one that was not sealed could still have confirmed a write.
+    assert_eq!(armed(&[&ada, &vault]).await, [if seals[0] == seals[1] { "ada" } else { "vault" }]);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -59,6 +60,15 @@ async fn a_keyspace_with_no_partitions_keeps_no_rewind_from_being_repeated() {
     }
 }
 
+fn drop_season(cluster: &TestCluster) {
+    let listed = cluster.run("keyspace list");
+    let season = listed["keyspaces"].as_array().unwrap().iter().find(|it| it["name"] == "season");
+    if let Some(group) = season.unwrap()["feed"]["groups"][0].as_str() {
+        cluster.run(&format!("keyspace alter season --no-feed {group}"));
+    }
+    cluster.run("keyspace drop season --confirm season");
+}
+
 /// The keyspace `season` gives its sword away after the moment, and is dropped. It is followed if it is among `followed`.
 async fn drop_a_season(followed: &[&str]) -> (TestCluster, String, impl Sized + use<>) {
     let cluster = TestCluster::running(1, &[]);
@@ -75,12 +85,7 @@ async fn drop_a_season(followed: &[&str]) -> (TestCluster, String, impl Sized + 
     }
     drop(recorder);
     let (recorder, _) = cluster.follow_all(&["local"]);
-    let listed = cluster.run("keyspace list");
-    let season = listed["keyspaces"].as_array().unwrap().iter().find(|it| it["name"] == "season");
-    if let Some(group) = season.unwrap()["feed"]["groups"][0].as_str() {
-        cluster.run(&format!("keyspace alter season --no-feed {group}"));
-    }
-    cluster.run("keyspace drop season --confirm season");
+    drop_season(&cluster);
     (cluster, moment, recorder)
 }
 
@@ -99,6 +104,24 @@ async fn one_that_was_not_followed_and_has_traded_since_is_a_doubt() {
     let (cluster, moment, _recorder) = drop_a_season(&["local"]).await;
     let risks = cluster.risks(&rewind(&moment));
     assert!(risks.iter().any(|it| it.contains("keyspace season has traded since")), "{risks:?}");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn one_that_was_dropped_unrecorded_is_a_doubt_even_if_its_name_is_used_again() {
+    let cluster = TestCluster::running(1, &[]);
+    cluster.run("keyspace create season --result-ttl 3s");
+    cluster.run("put local/ada gold 1");
+    let (recorder, _) = cluster.follow_all(&["local", "season"]);
+    drop(recorder);
+    let (_recorder, _) = cluster.follow_all(&["local"]);
+    cluster.run("put season/chest gold 100");
+    let moment = quiet_moment().await;
+    drop_season(&cluster);
+    for _ in 0..2 {
+        let risks = cluster.risks(&rewind(&moment));
+        assert!(risks.iter().any(|it| it.contains("the recorder of season")), "{risks:?}");
+        cluster.run("keyspace create season");
+    }
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

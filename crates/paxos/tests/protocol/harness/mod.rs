@@ -177,7 +177,11 @@ impl World {
             return self.step(at, Action::ConsultEach(self.node(at).stale()));
         }
         if let Action::Recreate(configuration) = &action {
+            let floors = self.nodes().filter_map(|it| Some(it.acceptor()?.intents().floor()));
+            let last = floors.max_by_key(|it| it.ballot).map(|it| it.ancestry.clone());
             self.origin = origin(self.origin.ballot.generation + 1, configuration.clone());
+            let ancestry = last.unwrap_or_default().bequest(self.origin.ballot);
+            Arc::make_mut(&mut self.origin).ancestry = ancestry;
         }
         if action == Action::Issue {
             let run = self.node(at).run();

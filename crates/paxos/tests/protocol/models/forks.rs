@@ -161,6 +161,43 @@ fn a_true_copy_outlasts_any_number_of_elections_and_words_after_an_operators_wor
     }
 }
 
+/// n2 first hears of the name once it has begun again so often, and has had so many leaders each time.
+#[test]
+fn a_true_copy_outlasts_the_end_of_a_history_that_an_operators_word_began() {
+    for (generations, elections) in (1..=3).flat_map(|it| (0..=6).map(move |each| (it, each))) {
+        let life = |it: usize| {
+            let terms =
+                (0..elections).map(|at| format!("campaign n1 n1 \n propose n1 b{it}{at} \n "));
+            format!("recreate n1 n1 \n {}", String::from_iter(terms))
+        };
+        let later = String::from_iter((0..generations).map(life));
+        let script = format!(
+            "{REVIVED} \n adopt n1 \n campaign n1 n1 \n propose n1 a \n {later} ask n2 n1 \n sync n2"
+        );
+        let world = Story::new(&script, None).world;
+        assert_eq!(world.node(member(2)).state(), ["x".into(), "y".into()], "{later}");
+        assert_eq!(world.node(member(1)).leader().is_some(), elections > 0, "{later}");
+    }
+}
+
+/// No disk goes back, so no replica may be forked, whatever it has missed.
+#[test]
+fn the_end_of_a_true_history_forks_nobody_after_an_operators_word() {
+    Scenario {
+        opening: "found 3 n1,n2,n3 \n campaign n1 n1,n2,n3 \n run \n propose n1 x \n run \n \
+                  adopt n1 \n run n1,n3 \n campaign n1 n1,n2,n3 \n run n1,n3 \n lose \n \
+                  propose n1 y \n run n1,n3 \n lose",
+        moves: "recreate n1 n1; campaign n1 n1; propose n1 z; ask n2 n1; ask n3 n1; ask n2 n3",
+        repeats: false,
+        lost: &[],
+        outcomes: vec![("n2 hears of a later leader", |it| {
+            let floor = it.world.node(member(2)).acceptor().map(|it| it.intents().floor());
+            floor.is_some_and(|it| it.ballot.generation > 0 && it.ballot.round > 0)
+        })],
+    }
+    .explore();
+}
+
 mod known_issues {
     use super::*;
 
@@ -172,7 +209,7 @@ mod known_issues {
 
     #[test]
     #[should_panic(expected = "left: []")]
-    fn a_true_copy_that_meets_the_other_history_only_after_its_end_is_kept() {
+    fn a_true_copy_outlasts_the_end_of_a_history_that_began_with_no_word() {
         let script =
             format!("{REVIVED} \n campaign n1 n1 \n propose n1 a \n recreate n2 n3 \n sync n2");
         assert_eq!(

@@ -2,25 +2,26 @@
 //!
 //! **The rule: a group or old values are granted only once no leader can commit without them.** A leader goes by its
 //! own catalog when it proposes. So every node that answers must have the change, every quorum must include one of
-//! those, and none of them may still follow a silent node. They give no new lead to a node that lacks the change.
+//! those, and none of their replicas may be [unsettled](super::unsettled): following a silent node, or a leader whose floor
+//! has yet to shut out what its predecessor proposed. They give no new lead to a node that lacks the change.
 //! A node that none of them hears is silent, even if it answers clients.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::time::Duration;
 
+use edgeward_api::node_status::Phase;
 use edgeward_api::{self as api, Error, NodeStatus, Reason};
-use edgeward_node::edition::public_name;
 use edgeward_node::feed::MAX_GROUPS;
 use edgeward_node::{Catalog, Failure, Level};
-use edgeward_topology::{NodeId, NodeState};
+use edgeward_topology::{NodeId, NodeState, Zone};
 use futures_util::future::join_all;
 use tokio::time::{Instant, sleep, timeout_at};
 
 use super::catalog::change_catalog;
-use super::keyspaces;
 use super::reliance::peers_up;
 use super::status::status;
+use super::{keyspaces, unsettled};
 use crate::NodeHandle;
 use crate::frontend::caller::Caller;
 use crate::frontend::other_nodes::OtherNodes;
@@ -73,8 +74,16 @@ pub(super) async fn alter(
             let all = Vec::from_iter(present.map(|it| it.id));
             let ask = |nodes, within| ask(nodes, within, &caller.handle, others);
             let mut statuses = ask(all.clone(), STATUS_WITHIN).await;
-            while let Some(it) = first_obstacle(&catalog, name, &statuses) {
-                obstacle = it.to_string();
+            loop {
+                obstacle = match first_obstacle(&catalog, name, &statuses) {
+                    Some(it) => it.to_string(),
+                    None => {
+                        match first_unsettled((&catalog, name), &statuses, caller, others).await {
+                            Some(it) => it,
+                            None => break,
+                        }
+                    }
+                };
                 sleep(PAUSE).await;
                 statuses = ask(statuses.into_keys().collect(), LATE_STATUS_WITHIN).await;
                 // A silent node holds a round up for seconds, so it is asked only if its answer is needed.
@@ -167,28 +176,17 @@ fn first_obstacle<'a>(
 ) -> Option<Obstacle<'a>> {
     let (topology, keyspace) = (&catalog.topology, &catalog.keyspaces[&catalog.resolve(name)]);
     let is_behind = |it: &NodeStatus| it.catalog_version < catalog.version;
-    let statuses = in_touch(statuses, |it| !is_behind(it));
+    let statuses = in_touch(catalog, statuses);
     let heard = BTreeSet::from_iter(statuses.values().flat_map(|it| peers_up(it)));
     let is_unheard = |it: &NodeId| heard.contains(it) && !statuses.contains_key(it);
-    // Followers that have the same members are counted together, under the keyspace of any one. So a count is
-    // surely of others only if their groups have another size. That of the system's partitions varies.
-    let is_apart = |label: &str| {
-        let other = catalog.keyspaces.get(&catalog.resolve(label));
-        let mut own = catalog.keyspaces.iter().filter(|it| public_name(it.0) == name);
-        other.is_some_and(|other| own.all(|it| it.1.tolerance.f_d != other.tolerance.f_d))
-    };
     // A replica counts as leaderless while the leader that it knows of is down.
     let may_follow_silent = |status: &NodeStatus| {
-        status.stats.as_ref().is_none_or(|it| {
-            // A node of `bf22d2d2` names no keyspace, so all of its count remains.
-            let others = it.leaderless_by_keyspace.iter().filter(|it| is_apart(it.0));
-            let is_leaderless = it.leaderless > others.map(|(_, count)| count).sum();
-            it.counting || it.catalog_version < catalog.version || is_leaderless
-        })
+        let is_led = |it: &api::Stats| {
+            !it.counting && it.catalog_version >= catalog.version && it.leaderless == 0
+        };
+        !can_be_asked(status) && !status.stats.as_ref().is_some_and(is_led)
     };
-    let mut zones =
-        topology.zones().iter().filter(|it| keyspace.allows(it) && !catalog.is_given_up(&it.name));
-    zones.find_map(|zone| {
+    zones(catalog, name).find_map(|zone| {
         let is_silent = |it: &&NodeId| !statuses.contains_key(it) && !catalog.is_expected(**it);
         let hosts = BTreeSet::from_iter(
             zone.nodes.iter().filter(is_silent).map(|it| topology.host_of(*it)),
@@ -206,10 +204,8 @@ fn first_obstacle<'a>(
 }
 
 /// The statuses of the nodes that have the change, and of those that it can reach from them, peer by peer.
-fn in_touch(
-    statuses: &Statuses,
-    has_change: impl Fn(&NodeStatus) -> bool,
-) -> BTreeMap<NodeId, &NodeStatus> {
+fn in_touch<'a>(catalog: &Catalog, statuses: &'a Statuses) -> BTreeMap<NodeId, &'a NodeStatus> {
+    let has_change = |it: &NodeStatus| it.catalog_version >= catalog.version;
     let mut next = Vec::from_iter(statuses.iter().filter(|(_, it)| has_change(it)));
     let mut reached = BTreeMap::new();
     while let Some((node, status)) = next.pop() {
@@ -218,6 +214,50 @@ fn in_touch(
         }
     }
     reached
+}
+
+/// Those that may have partitions of the keyspace.
+fn zones<'a>(catalog: &'a Catalog, name: &str) -> impl Iterator<Item = &'a Zone> + use<'a> {
+    let keyspace = &catalog.keyspaces[&catalog.resolve(name)];
+    let all = catalog.topology.zones().iter();
+    all.filter(|it| keyspace.allows(it) && !catalog.is_given_up(&it.name))
+}
+
+/// Of any other, such as one of `bf22d2d2`, only its count of leaderless replicas is known.
+fn can_be_asked(status: &NodeStatus) -> bool {
+    status.phase() == Phase::Serving
+        && Level::new(status.newest_level).is_none_or(|it| it >= Level::FIFTH)
+}
+
+/// Once there is no [`first_obstacle`]: what some node says of a partition that could still commit without the change.
+async fn first_unsettled(
+    (catalog, name): (&Catalog, &str),
+    statuses: &Statuses,
+    caller: &Caller,
+    others: &OtherNodes,
+) -> Option<String> {
+    let (statuses, handle) = (in_touch(catalog, statuses), &caller.handle);
+    let nodes = || zones(catalog, name).flat_map(|it| &it.nodes).copied();
+    let silent_nodes =
+        nodes().filter(|it| !statuses.contains_key(it)).map(answers::number).collect();
+    let request = &api::GetUnsettledRequest { keyspace: name.into(), silent_nodes };
+    let ask = async |node| {
+        let answer = match node == handle.me() {
+            true => unsettled::find(handle, request).await.ok(),
+            false => {
+                let limit = unsettled::LONGEST_WAIT + LATE_STATUS_WITHIN;
+                others.unsettled(node, request.clone(), limit).await
+            }
+        };
+        let Some(answer) = answer else { return Some(format!("{node} does not say who leads")) };
+        let partition = answer.partition?;
+        let partition = partition.escape_ascii();
+        Some(format!(
+            "a silent or deposed node may still lead {name}/{partition}, as {node} sees it"
+        ))
+    };
+    let asked = nodes().filter(|it| statuses.get(it).is_some_and(|it| can_be_asked(it)));
+    join_all(Vec::from_iter(asked).into_iter().map(ask)).await.into_iter().flatten().next()
 }
 
 /// The statuses of those that answer.
@@ -236,33 +276,25 @@ async fn ask(
 
 #[cfg(test)]
 mod tests {
-    use edgeward_node::{Keyspace, SYSTEM_KEYSPACE};
-    use edgeward_topology::{Tolerance, Topology, TopologyFile};
+    use edgeward_topology::{Topology, TopologyFile};
 
     use super::*;
 
     #[test]
-    fn followers_that_may_be_counted_under_another_keyspace_hold_a_group_up() {
+    fn any_leaderless_replica_of_a_node_that_cannot_be_asked_holds_a_group_up() {
         let addresses = |it| (format!("{it}:1"), format!("{it}:2"));
         let topology = Topology::new(TopologyFile::grid([1, 5, 1], |_, _| 40, addresses));
-        let mut catalog = Catalog::founding(topology.unwrap());
-        for (name, f_d) in [("crowd", 1), ("sturdy", 2)] {
-            catalog.keyspaces.insert(name.into(), Keyspace::new(Tolerance { f_d, f_z: 0 }));
-        }
-        let is_held_up_by = |label: &str| {
-            let (catalog_version, leaderless) = (catalog.version, 3);
-            let leaderless_by_keyspace = [(label.into(), leaderless)].into();
-            let stats = Some(api::Stats {
-                catalog_version,
-                leaderless,
-                leaderless_by_keyspace,
-                ..Default::default()
-            });
-            let status = NodeStatus { catalog_version, stats, ..Default::default() };
+        let catalog = Catalog::founding(topology.unwrap());
+        let is_held_up = |(newest_level, phase, leaderless): (u32, Phase, u64)| {
+            let (catalog_version, phase) = (catalog.version, phase.into());
+            let stats = Some(api::Stats { catalog_version, leaderless, ..Default::default() });
+            let status =
+                NodeStatus { catalog_version, newest_level, phase, stats, ..Default::default() };
             let statuses = (0..4).map(|it| (NodeId(it), status.clone())).collect();
             first_obstacle(&catalog, "local", &statuses) == Some(Obstacle::Leads("z0"))
         };
-        let labels = ["local", "crowd", SYSTEM_KEYSPACE, "dropped@3", "sturdy"];
-        assert_eq!(labels.map(is_held_up_by), [true, true, true, true, false]);
+        let (serving, checking) = (Phase::Serving, Phase::Checking);
+        let nodes = [(4, serving, 3), (5, checking, 3), (4, serving, 0), (5, serving, 3)];
+        assert_eq!(nodes.map(is_held_up), [true, true, false, false]);
     }
 }

@@ -1,18 +1,23 @@
 //! The forks of nodes that are to be removed. A fork is no member, and only its own node knows of it.
 //!
-//! **The rule: a node's last word counts.** One that answers must have counted its forks, and found none. The catalog keeps
-//! that word for when the node is silent, until the drain is called off.
+//! **The rule: a node's last word counts.** One that answers must have counted its forks, and found none. Each keeps that word
+//! in the catalog for when it is silent, drained or not, and only an operator who accepts the loss takes it out.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
+use edgeward_api::NodeStatus;
 use edgeward_api::node_status::Phase;
-use edgeward_api::{Error, NodeStatus};
-use edgeward_node::Catalog;
+use edgeward_node::{Catalog, Level};
 use edgeward_topology::NodeId;
-use tokio::time::Instant;
+use tokio::time::sleep;
 
 use super::catalog::change_catalog_as_node;
 use crate::NodeHandle;
+
+const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(5);
+/// A copy that is forked only until it has been judged is seldom seen twice.
+const PAUSE: Duration = Duration::from_millis(500);
 
 /// `None` while it has yet to count. One that serves must have counted since the drain began, like every node.
 fn count(status: &NodeStatus) -> Option<u64> {
@@ -20,28 +25,30 @@ fn count(status: &NodeStatus) -> Option<u64> {
     (forks > 0 || !matches!(status.phase(), Phase::Opening | Phase::Checking)).then_some(forks)
 }
 
-/// Puts in the catalog what is new in the words of those that answer.
-pub(super) async fn note(
-    nodes: &[NodeId],
-    statuses: &BTreeMap<NodeId, NodeStatus>,
-    (catalog, handle): (&Catalog, &NodeHandle),
-    deadline: Instant,
-) -> Result<(), Error> {
-    let word = |node: &NodeId| {
-        let status = statuses.get(node)?;
-        let is_counted = status.stats.as_ref().is_some_and(|it| !it.counting);
-        let has_any = count(status).map(|it| it > 0).filter(|has_any| *has_any || is_counted)?;
-        (has_any != catalog.had_forks(*node)).then_some((*node, has_any))
-    };
-    let news = Vec::from_iter(nodes.iter().filter_map(word));
-    let change = |catalog: &mut Catalog| {
-        news.iter().for_each(|(node, has_any)| catalog.note_forks(*node, *has_any));
-        Ok(())
-    };
-    if !news.is_empty() {
-        change_catalog_as_node(handle, deadline - Instant::now(), change).await?;
+/// Corrects the catalog whenever that is wrong about whether this node has forks.
+pub(crate) async fn announce_forks(handle: NodeHandle) {
+    let (me, mut last) = (handle.me(), None);
+    loop {
+        sleep(PAUSE).await;
+        let word = handle.status().and_then(|it| {
+            let has_any = it.stats.at_risk.forked.values().any(|it| *it > 0);
+            (has_any || it.stats.at_risk.slack.is_current && handle.is_ready()).then_some(has_any)
+        });
+        let catalog = handle.catalog();
+        let may_say = catalog.level >= Level::FIFTH && !catalog.topology.is_removed(me);
+        let news = word.filter(|it| may_say && *it != catalog.had_forks(me));
+        if let Some(has_any) = std::mem::replace(&mut last, news).filter(|it| Some(*it) == news) {
+            let note = |it: &mut Catalog| {
+                it.note_forks(me, has_any);
+                Ok(())
+            };
+            if let Err(error) = change_catalog_as_node(&handle, ATTEMPT_TIMEOUT, note).await {
+                tracing::info!(%error, has_any, "cannot yet record whether this node has forks");
+            } else {
+                tracing::info!(has_any, "recorded whether this node has forks");
+            }
+        }
     }
-    Ok(())
 }
 
 pub(super) fn obstacle(
@@ -59,8 +66,8 @@ pub(super) fn obstacle(
         None => catalog.had_forks(*node).then(|| {
             format!(
                 "{node} had forked replicas when it last answered: start it, and save them with \
-                 `edgeward forks release`. If its disk is gone, run `edgeward cluster undrain \
-                 {node}` and drain it again"
+                 `edgeward forks release`. If its disk is gone, give them up with `edgeward cluster \
+                 drain {node} --accept-loss`"
             )
         }),
     })

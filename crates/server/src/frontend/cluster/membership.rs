@@ -76,7 +76,7 @@ pub(super) async fn set_state(
         }
         check_promises(catalog, &new).map_err(|why| Error::new(Reason::UnsafeChange, why))?;
         catalog.topology = new;
-        if state != NodeState::Draining {
+        if state == NodeState::Removed || request.accept_loss {
             nodes.iter().for_each(|node| catalog.note_forks(*node, false));
         }
         Ok(())

@@ -33,6 +33,7 @@ mod signing_keys;
 mod status;
 mod trade_records;
 mod unreplicated;
+mod unsettled;
 mod unwritten;
 mod vouching;
 
@@ -46,6 +47,7 @@ use edgeward_topology::{Hosts, NodeId, NodeState, Tolerance, Zone};
 use tonic::{Request, Response, Status};
 
 use self::catalog::change_catalog;
+pub(crate) use self::draining_forks::announce_forks;
 pub(crate) use self::finishing::finish_restores;
 pub(crate) use self::name_copies::NameCopies;
 pub(crate) use self::own_host::{OwnHost, announce_host};
@@ -337,6 +339,14 @@ impl Cluster for Service {
         request: Request<api::RestorePartitionRequest>,
     ) -> Answer<api::RestorePartitionResponse> {
         Ok(Response::new(Recovery::of(&request)?.restore(request.into_inner()).await?))
+    }
+
+    async fn get_unsettled(
+        &self,
+        request: Request<api::GetUnsettledRequest>,
+    ) -> Answer<api::GetUnsettledResponse> {
+        let caller = Caller::of(&request)?;
+        Ok(Response::new(unsettled::answer(&caller, request.get_ref()).await?))
     }
 
     async fn list_records(

@@ -65,7 +65,10 @@ impl Recovery {
                 change_catalog(&self.caller, self.timeout, draw).await?.extras[CLUSTER_ID].clone()
             }
         };
-        Ok(api::IdentifyClusterResponse { id: String::from_utf8_lossy(&id).into() })
+        let may_read = |name| self.caller.check_keyspace(Access::Read, Some(name)).is_ok();
+        let dropped = self.catalog.dropped_ms().filter(|it| may_read(it.0));
+        let dropped_ms = dropped.map(|(name, at_ms)| (name.to_owned(), at_ms)).collect();
+        Ok(api::IdentifyClusterResponse { id: String::from_utf8_lossy(&id).into(), dropped_ms })
     }
 
     pub(super) async fn export(

@@ -127,7 +127,6 @@ fn stats(stats: &Stats, catalog: &edgeward_node::Catalog) -> api::Stats {
         sharing_hosts: stats.at_risk.sharing_hosts,
         damaged: stats.at_risk.damaged,
         forked: labelled(&stats.at_risk.forked),
-        leaderless_by_keyspace: labelled(&slack.leaderless_in),
         short_of_replicas: stats.at_risk.short_or_behind(),
         needed: slack.needed.iter().copied().map(number).collect(),
         counting: !slack.is_current,
