@@ -140,6 +140,7 @@ Partitions that stopped serving although their disks were there.
 - [A birth's last data member never took its floor](birth-with-one-data-member.md): it kept asking the creator's new disk.
 - [A removal took silence for death](removal-of-silent-nodes.md)
 - [Results were forgotten, and restores dated, by one zone's clocks](forgetting-without-a-time.md)
+- [A restart forgot the agreed time that its host had counted](a-restart-that-forgot-the-agreed-time.md)
 - [An expired ID kept everybody's results](expired-id-kept-results.md), in a zone with no agreed time.
 - [The directory refused its own writes after clocks had been ahead](directory-after-wrong-clocks.md)
 - [A restore while most clocks were ahead](restore-under-fast-clocks.md)

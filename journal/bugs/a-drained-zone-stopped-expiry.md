@@ -52,7 +52,7 @@ None of the three was built.
 
 ## What is left
 
-- Keys are late by the time spent off. If only the processes restarted, the hosts' uptime could tell that, and we do not use it.
+- Keys are late by the time spent off. If only the processes restarted, [their hosts now count it](a-restart-that-forgot-the-agreed-time.md).
 - Keys wait for slow clocks. A zone whose disks are ahead of its clocks cannot tell which of the two is wrong.
 - A key expires early if a disk missed the correction of all clocks, its zone restarts cut off before that node has run again, and most of the zone's clocks are then ahead.
   The zone sees what it would if that node alone had run for so long. Before this fix the key stayed. It takes an agreed time that was wrong by over a minute, which the fault model assumes away.

@@ -1,7 +1,7 @@
 //! The time of day by which keys and tokens expire, and which no one zone's clocks can move.
 //!
 //! **The rule: wall clocks move it by a minute at most from what monotonic clocks have counted, unless an
-//! operator accepts more.** Those are this node's own, or its peers' if it has just started or was suspended.
+//! operator accepts more.** Those are this node's own, its host's, or its peers' if it has just started or was suspended.
 //! The minute is for all steps together, apart from drift.
 //!
 //! No monotonic clock has counted a time for which every node was off, so the clocks that show its end are only
@@ -67,6 +67,8 @@ pub struct AgreedTime {
     refused_offset_ms: Option<i64>,
     /// The offset that an operator last gave.
     accepted_offset_ms: Option<i64>,
+    /// The offset that an earlier run had agreed on, as its host has counted it since.
+    inherited_offset_ms: Option<i64>,
     /// The least that it can be by most of the wall clocks that answered the last poll.
     heard_offset_ms: Option<i64>,
 }
@@ -134,6 +136,7 @@ impl AgreedTime {
             steady: None,
             refused_offset_ms: None,
             accepted_offset_ms: None,
+            inherited_offset_ms: None,
             heard_offset_ms: None,
         }
     }
@@ -142,6 +145,11 @@ impl AgreedTime {
     pub fn on_restart(&mut self, reached_ms: Option<u64>, now: Instant) {
         self.on_reached(reached_ms, now);
         self.steady = self.least_offset_ms.map(|it| (it, BRIEF_RESTART_MS));
+    }
+
+    /// Takes the agreed time of an earlier run, which its host has counted on as that run would have.
+    pub fn inherit(&mut self, agreed_ms: u64, now: Instant) {
+        self.inherited_offset_ms = Some(offset_ms(agreed_ms, now));
     }
 
     /// How long ago the agreed time last jumped ahead, or may have.
@@ -350,7 +358,22 @@ impl AgreedTime {
             Verdict::Refuse(offset_ms) => self.refused_offset_ms = Some(offset_ms),
         }
         self.poll.iter_mut().for_each(|it| it.is_refused = !matches!(verdict, Verdict::Follow));
+        own_walls.into_iter().for_each(|it| self.fall_back_on_host(it, now));
         self.look_for_jump(now);
+    }
+
+    /// The inherited time may have missed a correction. So it counts only once the peers have had their time to
+    /// answer, if most clocks of its zone bear it out, and if neither most zones nor a later time reached deny it.
+    fn fall_back_on_host(&mut self, own_walls: Bounds, now: Instant) {
+        let Some(offset_ms) = self.inherited_offset_ms else { return };
+        let is_denied = self.refused_offset_ms.is_some()
+            || self.least_offset_ms > Some(offset_ms.saturating_add_unsigned(TOLERANCE_MS));
+        let is_borne_out = own_walls.is_precise() && own_walls.is_near(offset_ms);
+        if self.is_agreed() {
+            self.inherited_offset_ms = None;
+        } else if is_borne_out && !is_denied && !self.is_worth_waiting_for(now) {
+            self.agree_on(Bounds { least: offset_ms, most: offset_ms }, now);
+        }
     }
 
     /// Applies the rule to what most zones' wall clocks say.

@@ -308,3 +308,26 @@ fn a_node_that_is_alone_only_vouches_for_a_jump_ahead() {
         at = at + POLL_EVERY;
     }
 }
+
+#[test]
+fn a_zone_that_restarts_alone_keeps_the_time_that_its_hosts_have_counted() {
+    let restart = |inherited_ms, clocks_ms| {
+        let mut bench = Bench::restart(clocks_ms);
+        bench.0.on_restart(Some(read(Instant(0), inherited_ms).unix_ms), Instant(0));
+        bench.0.inherit(read(Instant(0), inherited_ms).unix_ms, Instant(0));
+        bench
+    };
+    for (inherited_ms, zones, agreed_ms) in [
+        (0, [RIGHT, DARK, DARK], Some(0)),
+        (0, [wrong(MINUTE / 2), DARK, DARK], Some(0)),
+        (0, [wrong(WEEK), DARK, DARK], None),
+        (WEEK, [RIGHT, DARK, DARK], None),
+        (WEEK, [[Some(WEEK), Some(0), Some(0)], DARK, DARK], None),
+        (WEEK, [[Some(WEEK), None, None], DARK, DARK], None),
+        (WEEK, [wrong(WEEK), RIGHT, RIGHT], None),
+    ] {
+        let mut bench = restart(inherited_ms, zones[0][0].unwrap());
+        assert_eq!(bench.poll(&zones), None, "a peer may yet answer");
+        assert_eq!(bench.poll(&zones), agreed_ms, "{inherited_ms} among {zones:?}");
+    }
+}
