@@ -2,7 +2,10 @@
 
 use std::path::Path;
 use std::process::{Command, Output};
+use std::time::{Duration, Instant};
 
+use edgeward_local::loopback_addresses;
+use edgeward_topology::TopologyFile;
 use serde_json::Value;
 
 use crate::support::{BINARY, TestCluster, until};
@@ -133,6 +136,31 @@ fn the_commands_read_write_and_say_what_went_wrong() {
     let offline = r#"edgeward token create me --access read --secrets "$OUT/secrets""#;
     let text = run(&cluster, 1, &format!("EDGEWARD_TOKEN=$({offline}) edgeward put local/a k v"));
     assert!(text.contains("needs a token with edit access to keyspace local"), "{text}");
+}
+
+/// No second copy can be sent, so only a connection that is silent for two seconds leaves a doubt.
+#[test]
+fn a_lone_nodes_refusal_of_a_write_is_never_in_doubt() {
+    let file = TopologyFile::grid([1, 1, 1], |_, _| 0, loopback_addresses());
+    let cluster = TestCluster::create(file, &[]);
+    cluster.start_and_wait();
+    run(&cluster, 0, "edgeward keyspace create one --f-d 0; edgeward put one/a hat red");
+    let steps = [
+        ("txn one/a 'add hat 1'", "not a decimal integer"),
+        ("put regional/a k v", "too small"),
+        ("move one/a nowhere", "no site named"),
+        ("trade 'one/a: add gold 1' 'nowhere/b: add gold 1'", "no keyspace"),
+        ("trade 'one/a: add gold 1' 'one/b: put a b' 'one/b: add a 1'", "action 2"),
+        ("trade --decider one/b 'one/a: add gold 1'", "one of its parts"),
+    ];
+    for (arguments, expected) in steps.repeat(10) {
+        let began = Instant::now();
+        let output = shell(&cluster, &format!("edgeward {arguments}"));
+        let text = String::from_utf8_lossy(&output.stderr);
+        let code = output.status.code();
+        let has_stalled = code == Some(4) && began.elapsed() >= Duration::from_secs(2);
+        assert!(has_stalled || code == Some(1) && text.contains(expected), "{arguments}\n{text}");
+    }
 }
 
 #[test]

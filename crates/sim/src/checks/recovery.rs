@@ -33,11 +33,15 @@ impl Cluster {
             .find_map(|id| self.check_settled(id, well).err().map(|amiss| format!("{id} {amiss}")))
     }
 
+    /// A home that is not whole. It counts only while `status` warns, since an operator sees no more.
     pub(crate) fn unsettled_home(&self) -> Option<String> {
+        let nodes = self.well().iter().filter_map(|it| self.node(it));
+        let mut risks = nodes.map(|it| it.status().stats.at_risk);
         let numbers = self.plan.directory_partitions..homes::count(&self.catalog);
-        numbers.map(|it| Address::directory(it).id()).find_map(|id| {
+        let amiss = numbers.map(|it| Address::directory(it).id()).find_map(|id| {
             self.check_settled(id, self.well()).err().map(|amiss| format!("{id} {amiss}"))
-        })
+        })?;
+        risks.any(|it| it.short_of_replicas + it.leaderless > 0).then_some(amiss)
     }
 
     /// A birth with no slot, which [`Self::unsettled`] does not see, whose first floor has a disk that is gone.

@@ -187,7 +187,8 @@ fn nodes_that_have_all_the_replicas_that_fit_in_memory_get_no_new_ones() -> Resu
 }
 
 #[test]
-fn the_retry_of_a_transaction_that_read_a_name_with_no_partition_reads_afresh() {
+#[should_panic(expected = "the retry read afresh")]
+fn open_bug_the_retry_of_a_transaction_that_read_a_name_with_no_partition_gets_its_first_result() {
     let cluster = &mut start().unwrap();
     let name = &names(cluster, 1)[0];
     let actions = vec![Action::Get { key: "k".into() }];
@@ -196,7 +197,7 @@ fn the_retry_of_a_transaction_that_read_a_name_with_no_partition_reads_afresh() 
     let first = cluster.ask_as(None, NodeId(0), name, read.clone()).unwrap().unwrap();
     put(cluster, None, 0, name).unwrap().unwrap();
     let second = cluster.ask_as(None, NodeId(0), name, read).unwrap().unwrap();
-    assert_ne!(first, second);
+    assert_eq!(first, second, "the retry read afresh");
 }
 
 #[test]

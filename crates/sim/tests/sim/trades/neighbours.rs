@@ -279,6 +279,12 @@ fn a_trade_that_writes_reads_no_more_than_its_decision_can_carry() {
 }
 
 #[test]
+#[should_panic(expected = "each part is within its limits")]
+fn open_bug_a_trade_that_writes_reads_all_that_its_parts_could_alone() {
+    read_maps(5, 1 << 20).expect("no rule is broken").expect("each part is within its limits");
+}
+
+#[test]
 fn a_players_call_pays_for_only_a_few_attempts() -> Result<(), Violation> {
     let mut market = Market::open()?;
     let (abel, bob, eve) = (market.join("abel", 3)?, market.bob.clone(), market.join("eve", 3)?);
