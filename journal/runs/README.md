@@ -55,3 +55,5 @@ What checks and measurements found, each on the commit that it names.
 - [The tests of the fixes after `bf22d2d2`](the-tests-of-the-fixes.md): what is open, what held, and what is not timed.
 - [The tests of the work on speed](the-tests-of-the-speed-work.md): the finds, what held, the second reading of changed tests, and leads.
 - [`peak` at `0078ca98`](peak-at-0078ca98.md), five times in turn with `bf22d2d2`: a shorter tail whose cause is not shown, more CPU, and balancing with no fault.
+- [What the manual compared](what-the-manual-compared.md): benchmarks of one commit beside another, and the seeds of known issues.
+- [The cases that did not pass](the-cases-that-did-not-pass.md): copies of ten that no longer set up, and a verdict on five that failed.
