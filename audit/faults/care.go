@@ -172,29 +172,28 @@ func (d *Director) otherRelease() {
 	zone := d.zone()
 	id, folder := d.leader(zone), d.Cluster.Path(fmt.Sprint("other-release-", d.Played[d.scene]))
 	d.say("node %d", id)
-	refuse := func(folder, what string) {
+	refuse := func(folder, what, advice string) {
 		said := d.requireRefusal(d.Cluster.OtherRelease, id, folder, what)
-		d.Verdict.Require(check.WrongDisks, strings.Contains(said, "level"), "on %s, n%d did not name the level: %s", what, id, said)
+		d.Verdict.Require(check.WrongDisks, strings.Contains(said, advice), "on %s, n%d did not say what to do: %s", what, id, said)
 	}
-	d.kill(id)
-	data := func() map[string][sha256.Size]byte {
-		all := fingerprints(d.Cluster.Data(id))
-		// It opens a disk before it meets the level, which is a known issue. Neither of these holds any data.
-		for _, name := range []string{"sealed", "segment.new"} {
-			delete(all, filepath.Join(d.Cluster.Data(id), "disk", name))
-		}
-		return all
+	// It opens a disk before it meets the level, which is a known issue. So it would tidy up after a kill.
+	d.Cluster.Stop(syscall.SIGTERM, id)
+	before := fingerprints(d.Cluster.Data(id))
+	refuse(d.Cluster.Data(id), "a disk of this release", "run the release that wrote it")
+	after := fingerprints(d.Cluster.Data(id))
+	paths := maps.Clone(before)
+	maps.Copy(paths, after)
+	for path := range paths {
+		holdsNoData := filepath.Base(path) == "sealed" || filepath.Base(path) == "segment.new"
+		d.Verdict.Require(check.WrongDisks, holdsNoData || after[path] == before[path], "n%d changed %s", id, path)
 	}
-	before := data()
-	refuse(d.Cluster.Data(id), "a disk of this release")
-	d.Verdict.Require(check.WrongDisks, maps.Equal(before, data()), "n%d changed a disk of this release", id)
 	if !d.mend() {
 		return
 	}
 	d.Verdict.Require(check.WrongDisks, d.metric(id, "edgeward_disks_set_aside_total") == 0, "n%d set its own disk aside", id)
 
 	d.kill(id)
-	refuse(folder, "an empty folder")
+	refuse(folder, "an empty folder", "upgrade this node")
 	d.survive(id)
 	check.Done(d.Verdict, check.WrongDisks, d.unheard(id))
 	// The disk that it made is a new one, so it is refilled, and then it is needed.
