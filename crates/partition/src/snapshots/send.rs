@@ -358,6 +358,7 @@ impl Outgoing {
         let is_in_use = replica.acceptor().log().commit() >= Slot(self.since.1.0 + SLOTS_IN_USE);
         // A partition that takes writes faster than any snapshot travels must not hold up the others.
         let (priority, is_in_use) = match self.outrun {
+            _ if self.holds_up(replica, view) => (Priority::Critical, is_in_use),
             0 | 1 => (Priority::of(replica.acceptor().intents(), view).max(least), is_in_use),
             _ => (Priority::Routine, false),
         };
@@ -371,6 +372,16 @@ impl Outgoing {
             false => Haste::None,
         };
         (Line { to: self.to.node, haste }, rank)
+    }
+
+    /// Whether its receiver's group has no majority without it. Writes then pile up in the receiver's
+    /// memory, until it drops them and the partition stands still.
+    fn holds_up(&self, replica: &Replica, view: View) -> bool {
+        let needs_it = |group: &[Member]| {
+            let others = group.iter().filter(|it| **it != self.to && view.is_up(**it));
+            group.contains(&self.to) && group.len() > 1 && 2 * others.count() < group.len()
+        };
+        replica.leader().is_some_and(|it| it.configuration().data_groups().any(needs_it))
     }
 
     fn ask_for_turn(&mut self, replica: &Replica, env: &mut Env) {

@@ -265,6 +265,16 @@ fn a_receiver_whose_syncs_grow_long_slows_its_sender_but_does_not_stop_it() -> R
 }
 
 #[test]
+fn a_slow_receiver_does_not_pace_a_snapshot_that_its_quorum_waits_for() -> Result<(), Violation> {
+    let sent = sent_on_return(|cluster| {
+        cluster.inflict(Harm::SlowDisk.on(NODES[2]));
+        cluster.inflict(Harm::PowerCut.on(NODES[1]));
+    })?;
+    assert!(sent >= 16, "{sent} MiB");
+    Ok(())
+}
+
+#[test]
 fn a_move_to_a_member_that_is_catching_up_does_not_wait_for_its_other_snapshots()
 -> Result<(), Violation> {
     const PARTITIONS: usize = 64;
