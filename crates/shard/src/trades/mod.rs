@@ -59,8 +59,13 @@ impl Trades {
     /// Begins an attempt at a client's trade, whose level and keyspaces the catalog has.
     #[cold]
     pub(crate) fn begin(&mut self, key: RequestKey, traffic: &mut Traffic, view: View) {
+        let left = self.rivals.end_if_lost(key);
         if let Some(at) = self.begin_or_rest(key, None, traffic, view) {
             self.rivals.wait(key, at, view);
+        }
+        self.wake(left, key, traffic, view);
+        while let Some(loser) = self.rivals.pop_old_loser(view.now()) {
+            self.make_way(loser, traffic, view);
         }
     }
 
@@ -94,7 +99,13 @@ impl Trades {
 
     /// Begins the calls that were waiting for this one's attempt.
     fn make_way(&mut self, key: RequestKey, traffic: &mut Traffic, view: View) {
-        for id in self.rivals.end(key) {
+        let left = self.rivals.end(key);
+        self.wake(left, key, traffic, view);
+    }
+
+    /// The same, once that has `left` these partitions.
+    fn wake(&mut self, left: Vec<PartitionId>, key: RequestKey, traffic: &mut Traffic, view: View) {
+        for id in left {
             while let Some(next) = self.rivals.next_at(id, view) {
                 let place = traffic.requests().get(next).map(|it| it.place());
                 if next == key || !matches!(place, Some(Place::Resting { .. })) {
@@ -175,7 +186,13 @@ impl Trades {
         match progress {
             Progress::Waiting => return,
             Progress::Settling => {}
-            Progress::Again => backoff::rest(key, traffic, view),
+            Progress::Again => {
+                backoff::rest(key, traffic, view);
+                if traffic.requests().get(key).is_some() {
+                    self.calls.remove(&number);
+                    return self.rivals.note_loss(key, view.now());
+                }
+            }
             Progress::Crowded(part) => {
                 let Some((_, Call::Changing(attempt))) = self.calls.remove(&number) else { return };
                 self.last_number += 1;

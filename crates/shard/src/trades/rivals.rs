@@ -2,9 +2,10 @@
 //!
 //! **The rule: no attempt begins whose keys this node's other attempts want in two partitions or more.** A leader can put
 //! those in order that meet only there. But with two such partitions each may take one and lose the other, and in a crowd
-//! all do. This bears on no safety. See `journal/a-door-for-lines.md`.
+//! all do. Other nodes' attempts cannot be seen, so one that has lost keeps its place while it rests: its successors would
+//! meet the same winner. This bears on no safety. See `journal/a-door-for-lines.md`.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use edgeward_cluster::{Instant, View, ms};
@@ -24,6 +25,10 @@ pub(super) struct Rivals {
     partitions: BTreeMap<PartitionId, Wanted>,
     /// By their calls' keys.
     attempts: BTreeMap<RequestKey, Vec<PartitionId>>,
+    /// Those of the attempts that have lost.
+    losers: BTreeSet<RequestKey>,
+    /// When each lost, the earliest first. Some have been tried again since.
+    losses: VecDeque<(Instant, RequestKey)>,
 }
 
 #[derive(Default)]
@@ -64,8 +69,25 @@ impl Rivals {
         self.partitions.entry(at).or_default().waiting.push_back((key, view.catalog().version));
     }
 
+    pub(super) fn note_loss(&mut self, key: RequestKey, now: Instant) {
+        self.losers.insert(key);
+        self.losses.push_back((now, key));
+    }
+
+    /// A loser that counts no more, and must be ended. Its call may have run out of time as it rested.
+    pub(super) fn pop_old_loser(&mut self, now: Instant) -> Option<RequestKey> {
+        let old = std::iter::from_fn(|| self.losses.pop_front_if(|it| now - it.0 >= COUNTS_FOR));
+        old.map(|it| it.1).find(|it| self.losers.contains(it))
+    }
+
+    /// Like [`Self::end`], if the attempt has lost.
+    pub(super) fn end_if_lost(&mut self, key: RequestKey) -> Vec<PartitionId> {
+        if self.losers.contains(&key) { self.end(key) } else { Vec::new() }
+    }
+
     /// Returns the attempt's partitions. For each, [`Self::next_at`] must be asked until it gives nothing, or another attempt is there.
     pub(super) fn end(&mut self, key: RequestKey) -> Vec<PartitionId> {
+        self.losers.remove(&key);
         let ids = self.attempts.remove(&key).unwrap_or_default();
         for id in &ids {
             self.partitions

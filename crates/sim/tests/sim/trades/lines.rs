@@ -100,6 +100,15 @@ fn a_crowd_waits_at_the_door_of_a_full_line_and_is_served_or_turned_away_in_time
 
 #[test]
 fn a_crowd_of_trades_that_meet_in_many_partitions_is_served_in_turn() -> Result<(), Violation> {
+    serve_rivals(&[COORDINATOR])
+}
+
+#[test]
+fn so_is_one_that_comes_through_several_nodes() -> Result<(), Violation> {
+    serve_rivals(&[0, 1, 2].map(|it| NodeId(COORDINATOR.0 / 3 * 3 + it)))
+}
+
+fn serve_rivals(coordinators: &[NodeId]) -> Result<(), Violation> {
     let (mut market, buyers) = open_shop(0)?;
     let writes = |market: &Market| {
         let nodes = market.cluster.all().iter().filter_map(|it| market.cluster.node(it));
@@ -109,15 +118,16 @@ fn a_crowd_of_trades_that_meet_in_many_partitions_is_served_in_turn() -> Result<
     let calls = Vec::from_iter((0..BUYERS).map(|first| {
         let parts =
             (0..12).map(|it| (&buyers[(first + it * (1 + first % 4)) % BUYERS], add("gold", 1)));
-        let trade = market.cluster.draw_trade(COORDINATOR, &Vec::from_iter(parts));
-        market.cluster.begin_asking(None, COORDINATOR, &buyers[first], trade)
+        let via = coordinators[first % coordinators.len()];
+        let trade = market.cluster.draw_trade(via, &Vec::from_iter(parts));
+        market.cluster.begin_asking(None, via, &buyers[first], trade)
     }));
     market.cluster.wait_until(|it| calls.iter().all(|call| it.answer_to(*call).is_some()))?;
     let served = calls.iter().filter(|it| matches!(market.cluster.answer_to(**it), Some(Ok(_))));
     assert_eq!(served.count(), BUYERS);
     // A part prepares, commits, and has its record cleared. Attempts that are lost would triple that.
     let (written, parts) = (writes(&market) - before, 12 * BUYERS as u64);
-    assert!(written <= 6 * parts, "{written} writes for {parts} parts");
+    assert!(2 * written <= 9 * parts, "{written} writes for {parts} parts");
     market.cluster.finish()
 }
 
