@@ -7,14 +7,16 @@
 use std::time::Duration;
 
 use edgeward_cluster::Instant;
-use edgeward_schema::Answer;
-use edgeward_store::{Edit, Finding, Found, Item};
+use edgeward_schema::{Answer, Failure};
+use edgeward_store::{Body, Edit, Finding, Found, Item};
 
 use crate::env::Env;
 
 /// About what an answer costs the node's thread, until it has been encoded and sent.
 const NANOS_PER_ITEM: usize = 400;
 const NANOS_PER_BYTE: usize = 1;
+/// A transaction's result is also copied, hashed and saved, by every replica.
+const NANOS_PER_RESULT_BYTE: usize = 2;
 /// Answers that cost less are bounded well enough by the number of requests.
 const SMALL_NANOS: usize = 2_500;
 /// A partition's other answers are large once those of one moment cost this much together. One
@@ -59,6 +61,20 @@ impl LargeAnswers {
         (self.moment, self.nanos) = (moment, sum.min(LARGE_NANOS) as u16);
         sum
     }
+}
+
+/// Takes the time for a result of up to `bytes` before its write is proposed, since nobody can refuse it afterwards.
+/// A trade's parts may need more than a burst together, so its coordinator's room bounds those.
+#[inline]
+pub(super) fn admit_result(bytes: usize, body: &Body, env: &mut Env) -> Result<(), Failure> {
+    let nanos = bytes * NANOS_PER_RESULT_BYTE;
+    if nanos < LARGE_NANOS * NANOS_PER_RESULT_BYTE || body.is_trade() {
+        return Ok(());
+    } else if env.is_out_of_answer_time() {
+        return Err(Failure::Overloaded);
+    }
+    env.spend_answer_time(Duration::from_nanos(nanos as u64));
+    Ok(())
 }
 
 fn cost(bytes: usize) -> usize {

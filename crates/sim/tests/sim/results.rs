@@ -101,12 +101,27 @@ fn small_results_whose_ids_all_have_one_time_are_forgotten_once_they_are_many()
 #[test]
 fn a_burst_over_many_partitions_is_refused_before_it_is_proposed() -> Result<(), Violation> {
     let mut cluster = with_large_values(8)?;
-    (0..8).for_each(|partition| start_reading(&mut cluster, partition, 24));
+    // Nothing commits meanwhile, and the leader has the time for all of them.
+    cluster.inflict_for(Harm::StalledDisk.on(cluster.all()), 1000);
+    for partition in (0..8).cycle().take(8 * 24) {
+        start_reading(&mut cluster, partition, 1);
+        cluster.wait(5)?;
+    }
     cluster.wait(2000)?;
     let total: Result<u64, _> = (0..8).map(|it| result_bytes(&mut cluster, it)).sum();
     assert!((64..=128).contains(&(total? / MIB)));
     let get = transaction(&mut cluster, Action::Get { key: KEY });
     assert!(cluster.ask(LEADER, 7, get)?.is_ok(), "the reservations were not released");
+    cluster.finish()
+}
+
+#[test]
+fn a_burst_is_given_no_more_results_than_take_a_short_turn() -> Result<(), Violation> {
+    let mut cluster = with_large_values(8)?;
+    (0..8).for_each(|partition| start_reading(&mut cluster, partition, 24));
+    cluster.wait(2000)?;
+    let total: Result<u64, _> = (0..8).map(|it| result_bytes(&mut cluster, it)).sum();
+    assert!((16..=32).contains(&(total? / MIB)));
     cluster.finish()
 }
 
