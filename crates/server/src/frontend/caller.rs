@@ -518,6 +518,17 @@ impl Caller {
         T: TryFrom<reply::Response, Error = Error>,
     {
         let arrived_us = now_us();
+        let admitted = self.admit_alone(request, timeout).await?;
+        self.serve_alone(admitted, arrived_us).await
+    }
+
+    /// The first half of [`Self::call`]. As after [`Self::admit`], the request has its room.
+    pub(super) async fn admit_alone(
+        &self,
+        request: call::Request,
+        timeout: Duration,
+    ) -> Result<(Admitted, Request), Error> {
+        let arrived_us = now_us();
         let left =
             move || timeout.saturating_sub(Duration::from_millis((now_us() - arrived_us) / 1000));
         if self.lacks_keyspace(&request) {
@@ -532,7 +543,17 @@ impl Caller {
                 &self.handle.catalog(),
             )
         };
-        let (admitted, request) = self.denials.judge(timeout, admit).await?;
+        self.denials.judge(timeout, admit).await
+    }
+
+    pub(super) async fn serve_alone<T>(
+        &self,
+        (admitted, request): (Admitted, Request),
+        arrived_us: u64,
+    ) -> Result<T, Error>
+    where
+        T: TryFrom<reply::Response, Error = Error>,
+    {
         // The client may hang up, which drops this future.
         let guard = scopeguard::guard(admitted, |admitted| self.forget(&admitted));
         let (response, trace) = self.send_and_charge(&guard, request).await;

@@ -168,7 +168,7 @@ async fn watch_step(
     let step = async {
         loop {
             caller.check_token(&caller.handle.catalog())?;
-            match caller.call(Call::Watch(watch.clone()), DEFAULT_TIMEOUT.min(left())).await {
+            match stream::step_alone(caller, watch.clone(), DEFAULT_TIMEOUT.min(left())).await {
                 Err(error) if is_passing(&error) && left() > 2 * WATCH_PAUSE => {
                     tokio::time::sleep(WATCH_PAUSE).await;
                 }

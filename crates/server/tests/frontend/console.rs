@@ -51,9 +51,9 @@ impl Fleet {
                 }
             });
         }
-        let (clock_lead, holding) = Default::default();
+        let (clock_lead, holding, steps) = Default::default();
         Self {
-            first: Server { address, token, stalled, clock_lead, holding, parts: None },
+            first: Server { address, token, stalled, clock_lead, holding, steps, parts: None },
             accepted,
         }
     }

@@ -5,6 +5,7 @@ use std::time::Duration;
 use edgeward_api::call::Request;
 use edgeward_api::reply::Response;
 use edgeward_api::{Access, PutRequest, Reason, Reply, RevokeTokenRequest, WatchRequest};
+use http_body_util::BodyExt;
 use serde_json::json;
 
 use crate::stream::{PATIENCE, connect, get, open, read};
@@ -175,4 +176,21 @@ async fn one_large_write_closes_the_connection_of_none_of_its_watchers() {
             other => panic!("{other:?}"),
         };
     futures_util::future::join_all(watchers.into_iter().map(take)).await;
+}
+
+#[tokio::test]
+async fn watchers_over_http_share_their_steps() {
+    let server = Server::start().await;
+    let partition = server.client().await.partition("local", "p");
+    partition.changes("".into(), None).await.unwrap();
+    partition.put("k", "v").await.unwrap();
+    let watch = json!({ "keyspace": "local", "partition": "p", "after": 0 }).to_string();
+    let first_line = async |_| {
+        let response = server.send("POST", "/v1/watch", &server.token, watch.clone()).await;
+        let line = response.into_body().frame().await.unwrap().unwrap().into_data().unwrap();
+        serde_json::from_slice::<serde_json::Value>(&line).unwrap()
+    };
+    let lines = futures_util::future::join_all((0..100).map(first_line)).await;
+    assert!(lines.iter().all(|it| it["changes"].as_array().unwrap().len() == 1), "{lines:?}");
+    assert!(*server.steps.borrow() < 10, "{} steps", *server.steps.borrow());
 }

@@ -41,6 +41,8 @@ pub(crate) struct Server {
     pub(crate) clock_lead: watch::Sender<Duration>,
     /// Whether the node is keeping a request waiting because it is `stalled`.
     pub(crate) holding: watch::Sender<bool>,
+    /// How many steps of watches the node has answered.
+    pub(crate) steps: watch::Sender<usize>,
     /// `None` if the test has started the frontend itself.
     pub(crate) parts: Option<(NodeHandle, Frontend)>,
 }
@@ -90,7 +92,15 @@ impl Server {
         let frontend = frontend.with_origins(&[LISTED_ORIGIN.parse().unwrap()]);
         let (pool, parts) = (Pool::new(&handle), Some((handle.clone(), frontend.clone())));
         let (states, waiting, holding) = (BTreeMap::new(), Vec::new(), watch::Sender::new(false));
-        let node = StandIn { handle, port, states, waiting, holding: holding.clone() };
+        let steps = watch::Sender::default();
+        let node = StandIn {
+            handle,
+            port,
+            states,
+            waiting,
+            holding: holding.clone(),
+            steps: steps.clone(),
+        };
         let clock_lead = watch::Sender::default();
         tokio::spawn(node.run(stalled.subscribe(), clock_lead.subscribe()));
         tokio::spawn(async move {
@@ -99,7 +109,7 @@ impl Server {
                 pool.spawn(remote, |permit| frontend.clone().serve(stream, permit));
             }
         });
-        Self { address, token: KEY.admin_token(), stalled, clock_lead, holding, parts }
+        Self { address, token: KEY.admin_token(), stalled, clock_lead, holding, steps, parts }
     }
 
     /// A connection in memory, whose bytes wait for no timer of the kernel's.
@@ -256,6 +266,7 @@ struct StandIn {
     states: BTreeMap<PartitionId, State>,
     waiting: Vec<(u64, Request, ReplySink)>,
     holding: watch::Sender<bool>,
+    steps: watch::Sender<usize>,
 }
 
 impl StandIn {
@@ -271,6 +282,8 @@ impl StandIn {
             for (tag, request, sink) in new.chain(std::mem::take(&mut self.waiting)) {
                 match self.answer(&request) {
                     Some(result) => {
+                        let is_step = matches!(request.operation, Operation::Changes { .. });
+                        self.steps.send_modify(|it| *it += usize::from(is_step));
                         let response = Response {
                             leader: Some(NodeId(0)),
                             successor: Some(NodeId(2)),

@@ -11,7 +11,8 @@ use std::sync::Arc;
 use std::task::{Context, Poll, Waker, ready};
 use std::time::Duration;
 
-use edgeward_api::{Error, Reply, WatchResponse};
+use bytes::Bytes;
+use edgeward_api::{Error, Reply, ReplyBatch, WatchRequest, WatchResponse, call};
 use edgeward_flow::Stretch;
 use edgeward_link::now_us;
 use edgeward_node::Request;
@@ -244,6 +245,27 @@ impl Drop for Pushed {
     fn drop(&mut self) {
         self.caller.forget(&self.admitted);
     }
+}
+
+/// Takes one step for a watch that has no batched stream. It shares the subscriptions too, so that a crowd of
+/// such watchers costs the leader no more than one.
+pub(in crate::frontend) async fn step_alone(
+    caller: &Arc<Caller>,
+    watch: WatchRequest,
+    timeout: Duration,
+) -> Result<WatchResponse, Error> {
+    let arrived_us = now_us();
+    let (admitted, request) = caller.admit_alone(call::Request::Watch(watch), timeout).await?;
+    let Some(joined) = caller.subscriptions().join(&request, admitted.arrival) else {
+        return caller.serve_alone((admitted, request), arrived_us).await;
+    };
+    let mut step = Pushed::new(caller, (0, 1), (admitted, request), joined);
+    let (encoded, room) = step.next().await.expect("it has credit for a reply").1?;
+    // The response's body takes room of its own.
+    room.into_iter().for_each(|(room, _)| caller.connection.quota.give_back(room));
+    let batch = ReplyBatch::decode(Bytes::from(encoded)).ok();
+    let response = batch.and_then(|mut it| it.replies.pop()?.response);
+    response.expect("it was encoded here").try_into()
 }
 
 /// Protobuf's fields may come in any order, so the changes are appended as they are.
