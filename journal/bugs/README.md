@@ -49,6 +49,7 @@ How each bug showed, what caused it, the fix, its test and its cost. [The design
 - [Errors that were taken for damage](errors-taken-for-damage.md): a full disk or a failed read cost a whole zone its disks.
 - [One bad byte](one-bad-byte.md): damage now costs one replica, and a disk is kept while a group needs it.
 - [A sliced head was installed under an earlier slot](one-state-installed-as-another.md)
+- [Snapshots that mattered went at the grant's floor](refills-at-the-floor.md)
 - [An engine with a damaged table stopped saving](an-engine-that-stopped-saving.md)
 - [One bad row cost a disk that was needed](rows-stored-twice.md): rows are stored twice.
 - [A bad sector ended every run](unreadable-sectors.md), and a short read passed for damage.
@@ -229,6 +230,10 @@ Tokens that had ended, and clients that could stop a node.
 - [Small partitions filled the room that all players share](a-crowd-of-small-partitions.md)
 - [Connections that read were closed for others' replies](closed-for-others-replies.md)
 - [A short timeout made a player's reads free](a-timeout-that-made-reads-free.md)
+- [A burst of large results stalled its node](results-that-took-no-time.md)
+- [HTTP watchers each asked the leader](watchers-with-no-stream.md)
+- [Trades through several nodes undid each other](losers-that-made-way.md)
+- [Calls that were sent too late to be answered](calls-that-were-sent-too-late.md)
 
 ## Recovery
 

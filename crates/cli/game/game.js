@@ -399,18 +399,18 @@ Gi}doubt(e){this.#l=e+zi}endOldDoubt(e){e>=(this.#l??1/0)&&(this.#l=void 0)}advi
 onHeard(e,t,this.#x),this.sendHeld(e)}pingIfDue(e){let t=this.keepalive.takePing(e);return t&&os(this.#k(0)),t}noteNewCall(){
 this.#c++}offer(e,t){let n=this.#h(e,t);if(this.#i.isClear(t.destination,this.#g)&&n)return this.#E(e,t);t.place="held",
 t.node=this.node,n?this.#i.hold(t):this.#n.push(t),this.#t.set(t,t.cutoff),this.keepalive.onSent(e,0,"calls")}sendHeld(e){
-for(;this.#m;){let n=this.#o.minTimeMs===0&&this.#n.size>0&&this.#p?this.#n.shift():this.#i.release(this.#g);if(!n)return;
-this.#h(e,n)?this.#E(e,n):this.#n.push(n)}}findExcess(e){return!this.isInExcess||e<this.#u?[]:(this.#u=e+Fi,this.#S(t=>e-
-t.waitingSince>this.#o.maxWaitMs))}forget(e){e.place==="held"&&[this.#i,this.#n].forEach(t=>t.delete(e)),this.#r.delete(
-e)&&(this.#i.countAwaited(e.destination,-1),e.kind==="watch"&&this.#a--)}close(){this.#s.clear()}get#p(){return this.#g===
-1/0}get#g(){return this.standing>M.CutOff||this.#e.bufferedAmount>=Hi?0:this.#d<this.#o.callLimit?1/0:Math.min(this.#o.destinationLimit,
-(this.#r.size-this.#a)/2)}get#m(){return!this.#i.holdsNone||this.#n.size>0}get#x(){return this.#r.size>this.#a||this.#m?
-"calls":this.#o.avoid||this.#o.slow?"recovery":this.#a>0?"watches":"nothing"}#h(e,t){return this.#o.minTimeMs===0||t.hasTimeLeft(
-e,this.#o.minTimeMs)}#S(e){return this.#n.leading(e).concat(this.#i.leading(e))}#E(e,t){let n=t.beginAttempt(e,this.node,
-this.keepalive.roundTripMs);rs(this.#k(n.request.length),n),this.#d++,this.#r.add(t),this.#i.countAwaited(t.destination,
-1),t.kind==="watch"&&this.#a++,this.keepalive.onSent(e,n.request.length,this.#x),this.#t.set(t,t.overdueAt(e+this.keepalive.
-uploadMs))}#k(e){return this.#s.length+e>$i&&this.#M(),this.#s.length===0&&queueMicrotask(()=>this.#M()),this.#s}#M(){this.#s.
-length>0&&this.#e.send(as(this.#s,this.#c).take())}};var b=2,ji=3,Vi=3e3,Os=20,Wi=500,Yi=100,Ns=3,Xi=500,Zi=2e3,Ji=2,Qi=1e3,er=16e3,tr=6e4,ut={dials:0,at:-1/0,gapMs:0},Le=s=>s.
+let t=[];for(;this.#m;){let i=this.#o.minTimeMs===0&&this.#n.size>0&&this.#p?this.#n.shift():this.#i.release(this.#g);if(!i)
+break;e>=i.cutoff?t.push(i):this.#h(e,i)?this.#E(e,i):this.#n.push(i)}for(let n of t)this.#n.push(n)}findExcess(e){return!this.
+isInExcess||e<this.#u?[]:(this.#u=e+Fi,this.#S(t=>e-t.waitingSince>this.#o.maxWaitMs))}forget(e){e.place==="held"&&[this.#i,
+this.#n].forEach(t=>t.delete(e)),this.#r.delete(e)&&(this.#i.countAwaited(e.destination,-1),e.kind==="watch"&&this.#a--)}close(){
+this.#s.clear()}get#p(){return this.#g===1/0}get#g(){return this.standing>M.CutOff||this.#e.bufferedAmount>=Hi?0:this.#d<
+this.#o.callLimit?1/0:Math.min(this.#o.destinationLimit,(this.#r.size-this.#a)/2)}get#m(){return!this.#i.holdsNone||this.#n.
+size>0}get#x(){return this.#r.size>this.#a||this.#m?"calls":this.#o.avoid||this.#o.slow?"recovery":this.#a>0?"watches":"\
+nothing"}#h(e,t){return this.#o.minTimeMs===0||t.hasTimeLeft(e,this.#o.minTimeMs)}#S(e){return this.#n.leading(e).concat(
+this.#i.leading(e))}#E(e,t){let n=t.beginAttempt(e,this.node,this.keepalive.roundTripMs);rs(this.#k(n.request.length),n),
+this.#d++,this.#r.add(t),this.#i.countAwaited(t.destination,1),t.kind==="watch"&&this.#a++,this.keepalive.onSent(e,n.request.
+length,this.#x),this.#t.set(t,t.overdueAt(e+this.keepalive.uploadMs))}#k(e){return this.#s.length+e>$i&&this.#M(),this.#s.
+length===0&&queueMicrotask(()=>this.#M()),this.#s}#M(){this.#s.length>0&&this.#e.send(as(this.#s,this.#c).take())}};var b=2,ji=3,Vi=3e3,Os=20,Wi=500,Yi=100,Ns=3,Xi=500,Zi=2e3,Ji=2,Qi=1e3,er=16e3,tr=6e4,ut={dials:0,at:-1/0,gapMs:0},Le=s=>s.
 stream?.standing??M.Unreachable,se=s=>Le(s)<=M.Slow,ne=s=>s.socket!==void 0&&!s.stream,Pe=class{#e;#t;#s=new Map;#i=[];#n=b;#r=[];#a=0;#o;#d={
 at:-1/0,gapMs:0};#c;#u=new Map;constructor(e,t){this.#e=e,this.#t=t}setTopology(e,t,n){let i=this.#s,r=c=>i.get(c.id)?.node.
 url===c.url,o=sr(t,n,c=>r(c)?-1:this.#e.random());this.#s=new Map,this.#u=t.nodes,this.#i=o.map(({nodes:c,roundTripMs:u},d)=>({

@@ -62,7 +62,8 @@ fn a_call_that_no_node_answers_lists_its_attempts() {
 
 #[test]
 fn a_call_that_had_no_credit_counts_as_unanswered_only_if_it_was_sent_in_the_end() {
-    for is_sent in [false, true] {
+    for (has_room, pause_ms) in [(false, 0), (true, 0), (true, 1200)] {
+        let is_sent = has_room && pause_ms == 0;
         let mut world = World::new(&topology(), "s0", 0);
         let grant = |world: &mut World, call_limit| {
             for node in 0..12 {
@@ -73,7 +74,8 @@ fn a_call_that_had_no_credit_counts_as_unanswered_only_if_it_was_sent_in_the_end
         grant(&mut world, Some(0));
         world.start("a", "put", "p", 3000);
         world.run(1600);
-        grant(&mut world, if is_sent { None } else { Some(0) });
+        world.freeze(pause_ms);
+        grant(&mut world, if has_room { None } else { Some(0) });
         world.run(1500);
         let error = outcome(&mut world).unwrap().unwrap_err();
         assert_eq!((error.reason(), went_unanswered(&error)), (Reason::Overloaded, is_sent));

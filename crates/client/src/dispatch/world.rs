@@ -72,6 +72,11 @@ impl World {
         self.nodes.entry(node).or_default()
     }
 
+    /// Time passes, and the client does not run.
+    pub(super) fn freeze(&mut self, milliseconds: u64) {
+        self.now += Duration::from_millis(milliseconds);
+    }
+
     pub(super) fn run(&mut self, milliseconds: u32) {
         for _ in 0..milliseconds {
             self.now += Duration::from_millis(1);

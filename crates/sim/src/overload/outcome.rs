@@ -11,6 +11,7 @@ use crate::agenda::{MS, Micros, SECOND};
 const LATE: Micros = 50 * MS;
 /// The zone is normal in a period of this length if at most one in 100 of its requests is late or fails.
 const PERIOD: Micros = 100 * MS;
+const SILENT_CALLS_LISTED: usize = 5;
 
 /// What came of an [`crate::Overload`]. Times count from the start of the trouble.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -19,6 +20,8 @@ pub struct Outcome {
     pub seconds: Vec<Second>,
     /// The requests that failed with no word from any node, or never ended.
     pub unanswered: u64,
+    /// When the first few of those ended, and where they had been sent.
+    pub silent_calls: Vec<String>,
     /// The calls that nodes read, and the requests that they forwarded.
     pub attempts: u64,
     /// The most that any node held at once in its sockets, in unanswered requests and for its disk.
@@ -76,7 +79,11 @@ impl Outcome {
         second.failed += u64::from(result.is_err());
         let is_overloaded = |error: &Error| error.reason() == Reason::Overloaded;
         second.overloaded += u64::from(result.as_ref().is_err_and(is_overloaded));
-        self.unanswered += u64::from(result.as_ref().is_err_and(went_unanswered));
+        if let Some(error) = result.as_ref().err().filter(|it| went_unanswered(it)) {
+            self.unanswered += 1;
+            let trace = || format!("at {} ms: {}", ended / MS, error.message);
+            self.silent_calls.extend((self.silent_calls.len() < SILENT_CALLS_LISTED).then(trace));
+        }
         let Some(started) = started else {
             self.visits_ms = ended / MS;
             return;
@@ -145,7 +152,8 @@ impl fmt::Display for Outcome {
              attempts_per_success {:.2}, bytes_held {bytes_held}, elections {elections}, \
              silences {silences}, latest_answer_ms {latest_answer_ms}, goodput {goodput:?}, late or failed {bad:?}",
             self.attempts_per_success()
-        )
+        )?;
+        self.silent_calls.iter().try_for_each(|it| write!(f, "\n  unanswered {it}"))
     }
 }
 

@@ -169,13 +169,17 @@ namespace Edgeward.Dispatch
 
         public void SendHeld(double now)
         {
+            // A client that is short of CPU may hear of room before it has run the timers that end these.
+            List<Call> pastCutoff = null;
             while (HoldsCalls)
             {
                 Call call = _advice.MinTimeMs == 0 && !_deferred.IsEmpty && MaySend ? _deferred.Dequeue() : _held.Release(Limit);
-                if (call == null) return;
-                if (IsInTimeFor(now, call)) Send(now, call);
+                if (call == null) break;
+                if (now >= call.Cutoff) (pastCutoff = pastCutoff ?? new List<Call>()).Add(call);
+                else if (IsInTimeFor(now, call)) Send(now, call);
                 else _deferred.Enqueue(call);
             }
+            pastCutoff?.ForEach(_deferred.Enqueue);
         }
 
         /// <summary>The calls that have been held back for longer than the node advises.</summary>

@@ -171,13 +171,17 @@ export class Stream {
 
   /** Sends the calls that were held back, as far as there is room. */
   sendHeld(now: number): void {
+    // A client that is short of CPU may hear of room before it has run the timers that end these.
+    const pastCutoff: Call[] = [];
     while (this.#holdsCalls) {
       const isDue = this.#advice.minTimeMs === 0 && this.#deferred.size > 0 && this.#maySend;
       const call = isDue ? this.#deferred.shift() : this.#held.release(this.#limit);
-      if (!call) return;
-      if (this.#isInTimeFor(now, call)) this.#send(now, call);
+      if (!call) break;
+      if (now >= call.cutoff) pastCutoff.push(call);
+      else if (this.#isInTimeFor(now, call)) this.#send(now, call);
       else this.#deferred.push(call);
     }
+    for (const call of pastCutoff) this.#deferred.push(call);
   }
 
   /** The calls that have been held back for longer than the node advises. */
