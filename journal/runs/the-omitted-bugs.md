@@ -1,0 +1,61 @@
+# The bugs that the list omitted
+
+A review of `bf22d2d2` found 43 bugs that the journal admitted and the [known issues](../../docs/known-issues.md) lacked. Each was looked up in the later entries. *Listed* means that it is open, and has an entry.
+
+| bug | now |
+|---|---|
+| A rewind undid what a trade had only read | [Mended](../bugs/a-trade-without-what-it-only-read.md) at level 5. Listed until `finalize` |
+| A lost zone took a feed's changes with no gap | [Mended](../bugs/a-lost-zone-left-no-gap.md) |
+| One machine holds a group of unnamed containers | [Mended](../bugs/a-directory-on-an-unnamed-machine.md) from level 4. The rest is listed |
+| A first run was reported to with no sync | [Mended](../bugs/a-first-run-that-was-not-synced.md) |
+| A match never offered its only record | A fix by reading, with no test. Listed |
+| A run of `peak` failed unknown checks | Listed |
+| A key expires early after a missed correction of clocks | Listed |
+| A timer counts from its caller's clock | Listed |
+| A write across a whole restore ends as expired | Listed |
+| An import revived a partition | [Mended](../bugs/an-import-reset-an-expiry.md) |
+| A feed's lag keeps its last value | Listed |
+| "No reachable leader" was said of any wait | [Mended](../bugs/errors-that-named-no-wait.md) |
+| A token with no `iat` watches a deleted past | Listed |
+| Where erased values stay | Listed |
+| Other keyspaces' names, and the number of a failed condition | Mended: [the names](../bugs/names-from-other-keyspaces.md), and from level 5 [the number](../bugs/outcomes-across-keyspaces.md) |
+| A stalled mate is silent to a rebooted node | Listed |
+| A live trade began again for ever | [Mended](../bugs/a-hold-that-kept-moving.md#a-live-trade-that-never-ended) |
+| An early declaration blocks elections | Listed |
+| Timers behind 1,024 unacknowledged ones | [Mended](../bugs/timers-that-starved.md) |
+| A killed restore's markers on unused keyspaces | [Mended](../bugs/a-restore-that-stopped-while-sealing.md) at level 5. Listed until `finalize` |
+| A superseded run takes its disk for old | Listed |
+| Three troubles of a roll from `871cc16f` | Listed |
+| A lost zone's repair may have become slower | Listed |
+| The window turned delay into failure | [Mended](../bugs/pauses-that-shut-the-window.md) below 250 ms. The rest is listed |
+| A flood that is excused, and its stream's window | Listed |
+| Elections and repairs with no fault | Listed |
+| `lost restore` at peak is slow | Listed |
+| `changes_gone` for a token from after a deletion | Listed |
+| Slow follows | Listed |
+| A slow disk beside idle neighbours | Listed |
+| Promises that gained conditions | No bug of the product. Since then P67, P124 and P128 have become stronger, and P123 has gained one, whose cause is listed |
+| The starved story has no margin | Listed |
+| The story of a late node depends on timing | Listed |
+| Two tests fail on a starved core | Listed |
+| Two stories of a slow receiver were eased | Listed |
+| Two figures of the lab are loose | Listed |
+| Restores in tests always accepted a loss | Mended by `85660181` |
+| A fix has only a seed as its test | Listed |
+| Old cases that did not pass, and their unread copies | [Run again](the-cases-that-did-not-pass.md), with stricter copies |
+| Tests that ask again after the exit code 4 | They stay, since a second copy rightly leaves a doubt. `a_lone_nodes_refusal_of_a_write_is_never_in_doubt` makes 60 such calls where none can be sent |
+| Whether `status --check` sees a home's lost disk | It does: `a_home_with_no_names_outlasts_disks…` shows that on real nodes. The simulator now waits for a home only while the status warns |
+| What the last check did not try | Listed |
+| Go's race detector crashes | Listed |
+
+## The audit
+
+These ran on `70298cac`, with nine or ten nodes on four cores of a machine whose load was 100 to 280.
+
+| run | seed | what was broken |
+|---|--:|---|
+| `failing-volumes` | 105513348 | A new disk was refilled in 64 s, where 60 are allowed. It gained steadily, so the load explains that. The new `other-release` failed twice by its own fault: it expected other words, and that `bf22d2d2` would not tidy a killed disk |
+| `restarts` | 804194459 | Two of 426,570 calls were answered a second late, by one node at one instant |
+
+`other-release` now starts `bf22d2d2`, which must exit and say why, on a node's disk and on an empty folder. Its peers need not refuse it, as they did `0579043e`.
+It may change `sealed` and `segment.new`, which is a known issue, and no other byte of a stopped node's disk.
