@@ -40,6 +40,6 @@ The neighbour judges, and the asker excuses nothing. If the run that it last saw
 Such a run is then superseded for good, and the live one counts without whatever it may have done. So the next run of that line can miss nothing that the live one does not. In the loss above C reported to the stranger, which is still remembered.
 The model of a group notes a run only when it is sent a report, so its bounds cover this rule. Nothing new is stored or sent.
 
-**Tests.** `a_question_spoils_a_seal_unless_it_got_no_report…` in `neighbours/seal.rs`, and the simulator's `seals::a_late_question_from_before_a_reboot_spoils_no_seal`.
+**Test.** `a_question_spoils_a_seal_unless_it_got_no_report…` in `neighbours/seal.rs`. The seed has shifted, and a story with a lagging run passed without the fix, so no whole cluster shows it.
 
 A process that ends within a round trip of the late question still waits.

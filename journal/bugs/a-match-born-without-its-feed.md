@@ -9,7 +9,7 @@ The group lacked the first write of 11 to 36 of them, with no gap, in 5 turns of
 
 **Fix.** `shard/feeds/gate.rs` now has every way of beginning to lead.
 
-- A registry that knows of the feed drops the requests of a node that does not. If a relay is between them, that learns first, and its reply shows a newer catalog.
+- A registry that knows of the feed hands back the requests of a node that does not. If a relay is between them, that learns first, and its reply shows a newer catalog.
 - A creator that has seen a newer catalog than its own holds an election, in place of leading at once.
 - A follower drops the introduction of a leader that lacks the feed. So one that froze with a first ballot begun commits nothing until it has the catalog.
 - Until a quorum follows it, a creator proposes only the write that asked for the name. That was sent before the group began, or the registry would not have answered.
@@ -24,6 +24,9 @@ The group lacked the first write of 11 to 36 of them, with no gap, in 5 turns of
 **Tests.** The simulator's `new_groups`, and `a_voter_counts_as_leaderless_as_soon_as_its_candidate_is_down` in `partition`.
 
 **Cost.** A match that is issued in the moment after any change of the catalog may take an election. A plain write pays one comparison.
+
+**A stall that this caused.** The registry at first dropped those requests, and only a lost frame makes a forward come again. A tester found that up to 22 of 15,000 issues then timed out while groups were added, and most through a node that had just thawed.
+Our story had counted only the issues that succeeded. The test is now `voting::a_registry_hands_back_the_request_of_a_node_that_has_not_heard_of_a_feed`.
 
 **What is left.** By reading, three nodes that all missed the group could still do it: one that is asked, a relay, and a first leader in another place. The first must get the relay's answer before any catalog.
 A first write that was sent before the group began can commit after it, and is then no part of the feed, like any earlier write.

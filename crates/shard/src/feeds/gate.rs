@@ -7,10 +7,10 @@
 //! |---|---|
 //! | an election, as after a restart, a restore or the creation of a chosen name | a voter, which gives no promise |
 //! | a handoff | the transferee, which waits for the catalog of the leader before it |
-//! | the birth of an issued name | the registry, which answers no such node, and the creator, which has an election instead |
+//! | the birth of an issued name | the registry, which serves no such node, and the creator, which has an election instead |
 //! | any of them, before the node froze | a follower, which takes no introduction |
 //!
-//! What is refused is dropped, and comes again.
+//! A message that is refused is dropped, and comes again. A request is handed back, since nothing repeats one that was dropped.
 
 use edgeward_cluster::{View, may_lack_catalog};
 use edgeward_paxos::{Floor, Message};

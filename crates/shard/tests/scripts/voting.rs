@@ -2,9 +2,12 @@
 
 use edgeward_paxos::{Intents, Message};
 use edgeward_schema::feed::Feed;
-use edgeward_schema::{Catalog, PeerMessage};
+use edgeward_schema::issued::IssuedName;
+use edgeward_schema::{Catalog, Failure, Outcome, PeerMessage};
+use edgeward_store::RequestId;
 
-use crate::script::{ME, Script, address, ballot, floor};
+use crate::forwarding::from_peer;
+use crate::script::{ME, RUN_ID, Script, address, ballot, floor, write};
 
 fn prepare() -> PeerMessage {
     let (ballot, intents) = (ballot(1, 1), Box::new(Intents::new(floor([1, 2, ME]))));
@@ -41,8 +44,8 @@ fn a_peer_that_has_not_heard_of_its_fence_is_not_listened_to() {
     assert!(script.shard.replica(address().id()).is_none());
 }
 
-#[test]
-fn a_candidate_that_has_not_heard_of_a_feed_gets_no_promise() {
+/// Its peers' headers show the catalog before that.
+fn with_a_feed() -> Script {
     let (mut script, mut feed) = (Script::new(), Feed { revision: 1, ..Feed::default() });
     feed.add_group("audit", 1);
     let old = Catalog::clone(script.cluster.view().catalog());
@@ -51,6 +54,22 @@ fn a_candidate_that_has_not_heard_of_a_feed_gets_no_promise() {
         feeds: [("local".into(), feed)].into(),
         ..old
     });
+    script
+}
+
+#[test]
+fn a_candidate_that_has_not_heard_of_a_feed_gets_no_promise() {
+    let mut script = with_a_feed();
     script.hear(1, prepare());
     assert!(script.shard.replica(address().id()).is_none());
+}
+
+#[test]
+fn a_registry_hands_back_the_request_of_a_node_that_has_not_heard_of_a_feed() {
+    let mut script = with_a_feed();
+    let PeerMessage::Forward(mut forward) = from_peer(write(), RUN_ID) else { unreachable!() };
+    let name = IssuedName { prefix: b"match", zone: "z0", lifetime_ms: 1, id: RequestId(1) };
+    forward.request.address = name.registry(&address());
+    script.hear(1, PeerMessage::Forward(forward));
+    assert!(matches!(script.replied(), Outcome::Done(it) if it.result == Err(Failure::NotServing)));
 }
