@@ -37,10 +37,12 @@ A tester broke that fix in two ways, and the command exited with 0 beside unread
 - A zone was silent for the whole idle time, and returned while its partitions were asked. That they serve now says nothing of the time before.
 - With `--zones`, a `regional` partition had left the failed zone, and so served.
 
-An idle time now counts only if the same nodes are silent at its start and its end, and none says that it has something. Otherwise the command goes on polling for 12 s, and looks again.
+It also found an older form: just after one node's death, the command read none of 300 partitions, which had yet to elect.
+
+An idle time now counts only if all nodes answer at its start and its end, and none says that it has something. Otherwise the command goes on polling for 12 s, and ends if the same nodes were silent throughout.
 Our first form looked only at the end, and the new test failed 8 times of 11: a node that has just returned answers at once, before it leads.
 A named zone that has no quorum fails the command if its partitions can leave it.
 
-**Tests.** `no_consumer_ends_as_idle_for_a_time_in_which_a_zone_was_away`, and the named zone in `with_no_zone_named_a_dead_one_counts…`.
+**Tests.** `no_consumer_ends_as_idle_for_a_time_in_which_a_zone_was_away`, `a_consumer_waits_for_a_dead_leaders_successor`, and the named zone in `with_no_zone_named_a_dead_one_counts…`.
 
-**Cost.** One more question to each node. Beside another consumer that holds a batch, the command ends 12 s later.
+**Cost.** One more question to each node. Beside a silent node, or another consumer that holds a batch, the command ends 12 s later.

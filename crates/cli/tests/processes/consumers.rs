@@ -140,6 +140,15 @@ fn no_consumer_ends_as_idle_for_a_time_in_which_a_zone_was_away() {
 }
 
 #[test]
+fn a_consumer_waits_for_a_dead_leaders_successor() {
+    let cluster = TestCluster::running(1, &["--no-follow"]);
+    cluster.run("keyspace alter local --feed audit");
+    let leader = cluster.run("put local/ada gold 1")["leader"].as_u64().unwrap();
+    cluster.kill(NodeId(leader as u16)).unwrap();
+    assert!(run(&cluster, 0, "edgeward feed local audit --until-idle 10ms").contains("ada"));
+}
+
+#[test]
 fn a_new_partition_cannot_acknowledge_a_timer() {
     let steps = [("issue local --lifetime 1h 'ack k' 'add gold 5'", 1, "no keys to test")];
     check(&TestCluster::running(1, &[]), &steps);

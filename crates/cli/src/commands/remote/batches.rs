@@ -1,7 +1,8 @@
 //! Prints a feed's records or a queue's timers, until Ctrl-C or until none come.
 //!
 //! **A time without batches proves idleness only if every partition served throughout.** A partition that serves at its
-//! end may have just come back, so it counts only if the same nodes were silent at its start, and none has anything.
+//! end may have just come back, so it counts only if all nodes answered at its start too, and none has anything.
+//! Otherwise it takes a longer one, throughout which the same nodes are silent.
 
 use std::collections::BTreeSet;
 use std::io;
@@ -77,7 +78,7 @@ impl Printer {
 /// What a consumer's nodes said at one time.
 struct Roll {
     silent: Vec<u32>,
-    /// Whether a node has something, or may have come back while it was asked.
+    /// Whether a node has something, may have come back while it was asked, or may have yet to be succeeded.
     is_restless: bool,
 }
 
@@ -85,8 +86,8 @@ impl Roll {
     async fn take(call: &RollCall) -> Self {
         let (asked, answers) = (Instant::now(), call().await);
         let silent = Vec::from_iter(answers.iter().filter(|it| it.1.is_none()).map(|it| it.0));
-        let was_slow = silent.is_empty() && asked.elapsed() > PROMPT;
-        Self { silent, is_restless: was_slow || answers.iter().any(|it| it.1 > Some(0)) }
+        let was_away = !silent.is_empty() || asked.elapsed() > PROMPT;
+        Self { silent, is_restless: was_away || answers.iter().any(|it| it.1 > Some(0)) }
     }
 }
 
