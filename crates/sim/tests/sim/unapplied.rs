@@ -1,6 +1,6 @@
 //! The writes that a crash leaves unapplied do not pile up in memory.
 
-use edgeward_node::{Member, MemoryBudget};
+use edgeward_node::{Level, Member, MemoryBudget};
 use edgeward_sim::{Ambush, Blow, Cluster, Harm, Plan, Step, Violation};
 use edgeward_topology::{NodeId, Tolerance};
 
@@ -23,7 +23,12 @@ fn uncommitted(cluster: &Cluster, node: NodeId) -> usize {
 
 /// Gives each partition one large write, which is in the followers' logs and not in their engines.
 fn written() -> Result<Cluster, Violation> {
+    written_at(Level::NEWEST)
+}
+
+fn written_at(level: Level) -> Result<Cluster, Violation> {
     let mut plan = Plan::calm([1, 3, 1], &[Tolerance::LOCAL; PARTITIONS]);
+    plan.settings.limits.level = level;
     plan.partitions.iter_mut().for_each(|partition| partition.is_large = true);
     (plan.settings.memory, plan.settings.placement.follow) = (BUDGET, false);
     (plan.settings.cache_bytes, plan.settings.checkpoint_bytes) = (64 << 20, 128 << 20);
@@ -179,23 +184,34 @@ fn a_follower_takes_a_snapshot_although_its_offloaded_values_use_up_the_room()
 
 #[test]
 fn mates_that_have_restarted_do_without_values_that_only_a_failing_disk_had() {
-    let mut cluster = written().unwrap();
+    lose_values_that_nobody_else_has(Level::NEWEST).unwrap();
+}
+
+#[test]
+#[should_panic(expected = "partitions wait for the lost values")]
+fn open_bug_so_they_do_before_finalize() {
+    lose_values_that_nobody_else_has(Level::FOURTH).unwrap();
+}
+
+fn lose_values_that_nobody_else_has(level: Level) -> Result<(), Violation> {
+    let mut cluster = written_at(level)?;
     for follower in [NodeId(1), FOLLOWER] {
         cluster.inflict_for(Harm::StalledDisk.on(follower), 800);
     }
     for partition in 0..PARTITIONS {
         let write = cluster.draw_filling(partition);
         cluster.start_asking(LEADER, partition, write);
-        cluster.wait(30).unwrap();
+        cluster.wait(30)?;
     }
     cluster.isolate(LEADER);
     cluster.inflict_for(Harm::PowerCut.on(cluster.all()), 10);
-    cluster.wait(3000).unwrap();
+    cluster.wait(3000)?;
     cluster.rot_offloaded(LEADER);
     cluster.heal();
-    cluster.wait(20_000).unwrap();
+    cluster.wait(20_000)?;
     let leaderless = (0..PARTITIONS).filter(|it| cluster.leader(*it).is_none()).count();
     cluster.wipe(LEADER);
-    cluster.finish().unwrap();
+    cluster.finish()?;
     assert!(leaderless == 0, "{leaderless} partitions wait for the lost values");
+    Ok(())
 }
