@@ -4,6 +4,9 @@
 //! **So it stays as good as paused, until all its mates or most of its keepers have answered a new question.** It takes no
 //! request, reads nothing else, and counts none of the frames that it sends. Only a peer that has not restarted can tell.
 //!
+//! Half of its keepers will do if they are in other zones, and it stood still too briefly for an operator's word to take effect
+//! on a copy of its volume. Only such a copy lists with just half of them. An image's run speaks to them all.
+//!
 //! If too few answer, the run ends, and leaves a seal that has lapsed. The rule for any start then decides.
 
 use std::collections::BTreeSet;
@@ -27,8 +30,8 @@ pub enum Standstill {
     Signalled(Duration),
     /// Only the wall clock shows it, which may just have been set.
     Suspected,
-    /// The whole machine may have stood still.
-    Unexplained,
+    /// The whole machine may have stood still for so long.
+    Unexplained(Duration),
 }
 
 /// The questions after a run's standstills.
@@ -40,6 +43,8 @@ pub(crate) struct Inquiry {
 struct Round {
     /// Whether the run goes on if too few answer.
     is_lenient: bool,
+    /// Of all the standstills since the run last went on.
+    length: Duration,
     ends_at: Instant,
     ask_at: Instant,
     answered: BTreeSet<NodeId>,
@@ -73,9 +78,15 @@ impl Inquiry {
         }
         let is_lenient = standstill == Standstill::Suspected
             && self.open.as_ref().is_none_or(|it| it.is_lenient);
+        let own = match standstill {
+            Standstill::Signalled(length) | Standstill::Unexplained(length) => length,
+            Standstill::Suspected => Duration::ZERO,
+        };
+        let length = own + self.open.as_ref().map_or(Duration::ZERO, |it| it.length);
         let (ends_at, answered) = (now + PATIENCE, BTreeSet::new());
         self.question = self.question.wrapping_add(1) | FIRST_QUESTION;
-        self.open = Some(Round { is_lenient, ends_at, ask_at: now, answered, has_failed: false });
+        self.open =
+            Some(Round { is_lenient, length, ends_at, ask_at: now, answered, has_failed: false });
     }
 
     /// Takes what a frame says of this run, and ends the inquiry if that is enough. The rest counts as lost.
@@ -134,9 +145,10 @@ impl Inquiry {
 impl Round {
     fn has_heard_enough(&self, view: View) -> bool {
         let has_answered = |node| self.answered.contains(&node);
+        let takes_half = has_far_keepers(view) && self.length < SEAL_LAPSES_AFTER;
         !self.has_failed
             && (mates(view).next().is_some() && mates(view).all(has_answered)
-                || view.marks().has_most_keepers(has_answered))
+                || view.marks().has_quorum(takes_half, has_answered))
     }
 }
 

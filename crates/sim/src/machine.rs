@@ -234,7 +234,7 @@ impl Cluster {
         }
         let length = Duration::from_micros(self.agenda.now() - process.flushed_at);
         let standstill =
-            if is_whole { Standstill::Unexplained } else { Standstill::Signalled(length) };
+            if is_whole { Standstill::Unexplained(length) } else { Standstill::Signalled(length) };
         process.inbox.insert(0, Input::Ruling(Ruling::StoodStill(standstill)));
         self.flush_within(id, 0);
     }

@@ -329,9 +329,10 @@ impl Marks {
         self.keepers.iter().map(|it| it.node)
     }
 
-    /// Whether those that pass the `test` include one of every quorum that has taken a listing.
-    pub fn has_most_keepers(&self, test: impl Fn(NodeId) -> bool) -> bool {
-        self.keepers().filter(|it| test(*it)).count() >= claiming_quorum(self.keepers.len())
+    /// Whether those that pass the `test` are most of them, or half if it `takes_half`.
+    pub fn has_quorum(&self, takes_half: bool, test: impl Fn(NodeId) -> bool) -> bool {
+        let quorum = if takes_half { listing_quorum } else { claiming_quorum };
+        self.keepers().filter(|it| test(*it)).count() >= quorum(self.keepers.len())
     }
 
     /// Whether as many keepers have answered this run as a listing needs.

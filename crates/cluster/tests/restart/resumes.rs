@@ -1,4 +1,4 @@
-//! A run is resumed from an image, and asks its two mates and three keepers whether they have had frames that it never sent.
+//! A run is resumed from an image, and asks its two mates and four keepers whether they have had frames that it never sent.
 //!
 //! The run that went on from the image has voted with the first mate, and may have reached any of the keepers.
 
@@ -7,10 +7,10 @@ use stateright::{Model, Property};
 use crate::search::{catch, explore};
 
 const IS_CAUGHT: &str =
-    "it goes on only if the mate that voted is silent, and most keepers had heard nothing";
+    "it goes on only if the mate that voted is silent, and half of the keepers had heard nothing";
 
 const MATES: [usize; 2] = [0, 1];
-const KEEPERS: [usize; 3] = [2, 3, 4];
+const KEEPERS: [usize; 4] = [2, 3, 4, 5];
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Mistake {
@@ -38,7 +38,7 @@ struct Peer {
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 struct World {
-    peers: [Peer; 5],
+    peers: [Peer; 6],
     has_exited: bool,
 }
 
@@ -77,13 +77,13 @@ impl Model for Rules {
             peers: std::array::from_fn(|at| peer(reached >> at & 1 == 1)),
             has_exited: false,
         };
-        (1..32).step_by(2).map(world).collect()
+        (1..64).step_by(2).map(world).collect()
     }
 
     fn actions(&self, world: &World, steps: &mut Vec<(usize, Step)>) {
         let all = [Step::LoseQuestion, Step::Answer, Step::AnswerLate, Step::Restart, Step::Resume];
         if !world.has_exited && !self.goes_on(world) {
-            steps.extend((0..5).flat_map(|peer| all.map(|step| (peer, step))));
+            steps.extend((0..6).flat_map(|peer| all.map(|step| (peer, step))));
         }
     }
 

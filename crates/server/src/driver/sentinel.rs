@@ -11,7 +11,7 @@ use std::sync::{Arc, Mutex, Once};
 use std::thread;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
-use edgeward_node::Standstill;
+use edgeward_node::Standstill::{self, Signalled, Unexplained};
 use edgeward_storage::folder::since_boot_ms;
 
 /// A shorter gap is no standstill. Starved machines have many, and none is resumed so soon after its image was taken.
@@ -101,8 +101,9 @@ impl Shared {
         let found = judge(by_boot, by_wall.saturating_sub(in_all), is_signalled);
         (watch.last, watch.looks) = (now, counted.unwrap_or(0));
         watch.found = match (watch.found, found) {
-            (Some(Standstill::Signalled(a)), Some(Standstill::Signalled(b))) => {
-                Some(Standstill::Signalled(a + b))
+            (Some(Signalled(a)), Some(Signalled(b))) => Some(Signalled(a + b)),
+            (Some(Signalled(a) | Unexplained(a)), Some(Signalled(b) | Unexplained(b))) => {
+                Some(Unexplained(a + b))
             }
             (earlier, found) => earlier.max(found),
         };
@@ -113,8 +114,8 @@ impl Shared {
 /// `wall_lead_ms` is how much further the wall clock has gone than the boot clock.
 fn judge(gap_ms: u64, wall_lead_ms: u64, is_signalled: bool) -> Option<Standstill> {
     let stood_still = (gap_ms >= LEAST_MS).then(|| match is_signalled {
-        true => Standstill::Signalled(Duration::from_millis(gap_ms)),
-        false => Standstill::Unexplained,
+        true => Signalled(Duration::from_millis(gap_ms)),
+        false => Unexplained(Duration::from_millis(gap_ms)),
     });
     stood_still.or((wall_lead_ms >= LEAST_MS).then_some(Standstill::Suspected))
 }
@@ -164,7 +165,7 @@ mod tests {
 
     #[test]
     fn a_gap_is_unexplained_unless_a_signal_ended_it() {
-        assert_eq!(after(LEAST_MS, |_| ()), Some(Standstill::Unexplained));
+        assert!(matches!(after(LEAST_MS, |_| ()), Some(Unexplained(_))));
         assert!(matches!(after(LEAST_MS, signal), Some(Standstill::Signalled(_))));
     }
 
@@ -174,7 +175,7 @@ mod tests {
             watch.counter.seek(SeekFrom::Current(12)).unwrap();
             signal(watch);
         };
-        assert_eq!(after(LEAST_MS, resume), Some(Standstill::Unexplained));
+        assert!(matches!(after(LEAST_MS, resume), Some(Unexplained(_))));
     }
 
     #[test]

@@ -136,6 +136,13 @@ impl Cluster {
         self.machines[node.index()].drive.change_host(memory)
     }
 
+    /// The same to a clone of its host, which looks like a reboot. An operator's word then waits for nothing.
+    pub fn clone_host(&mut self, node: NodeId) -> Vec<u8> {
+        let memory = self.change_host(node, Vec::new());
+        self.machines[node.index()].is_new_host = false;
+        memory
+    }
+
     /// Keeps a copy of a node's disk, for [`Self::restore`].
     pub fn back_up(&mut self, node: NodeId) {
         let machine = &self.machines[node.index()];

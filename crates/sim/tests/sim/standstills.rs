@@ -57,6 +57,24 @@ fn so_do_all_machines_at_once() -> Result<(), Violation> {
     Ok(())
 }
 
+#[test]
+fn so_do_two_of_a_zone_or_one_beside_a_dead_mate_while_another_zone_is_dark()
+-> Result<(), Violation> {
+    for has_dead_mate in [false, true] {
+        let (mut cluster, [leader, frozen, mate]) = settled([3, 3, 1], Tolerance::LOCAL)?;
+        let far = (cluster.all() - cluster.zone(cluster.zone_of(leader))).iter().last();
+        cluster.inflict(Harm::PowerCut.on(cluster.zone(cluster.zone_of(far.expect("a node")))));
+        if has_dead_mate {
+            cluster.inflict(Harm::PowerCut.on(mate));
+        }
+        stand_still(&mut cluster, Nodes::from(frozen) | if has_dead_mate { frozen } else { mate })?;
+        cluster.wait(400)?;
+        assert!(takes_requests(&cluster, frozen));
+        assert_serves(&mut cluster, leader)?;
+    }
+    Ok(())
+}
+
 /// The dead mate alone would know of a run that went on from an image. A restart changes nothing.
 #[test]
 fn one_that_hears_neither_a_mate_nor_other_zones_waits_for_them_or_a_word() -> Result<(), Violation>

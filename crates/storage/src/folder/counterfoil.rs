@@ -3,10 +3,10 @@
 //! **The log never waits for the host's disk.** It leaves its position in memory. One thread writes that, and another syncs it.
 
 use std::fs::File;
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
-use std::sync::mpsc::{SyncSender, sync_channel};
-use std::sync::{Arc, Mutex};
+use std::sync::mpsc::{RecvTimeoutError, SyncSender, sync_channel};
+use std::sync::{Arc, Mutex, MutexGuard, Weak};
 use std::thread;
 use std::time::Duration;
 
@@ -22,38 +22,59 @@ const PREFIX: &str = "edgeward-counterfoil-";
 const WRITE_EVERY: Duration = Duration::from_millis(5);
 /// A power cut can take this much more.
 const SYNC_EVERY: Duration = Duration::from_millis(100);
+/// So often an idle node looks whether the file is still there, or can be written again.
+const LOOK_EVERY: Duration = Duration::from_secs(1);
 
 /// The counterfoil of one disk, for one run.
 pub struct CounterfoilFile {
     found: Option<Counterfoil>,
-    latest: Arc<Mutex<Option<Counterfoil>>>,
+    shared: Arc<Mutex<Shared>>,
     writer: SyncSender<()>,
+}
+
+/// No thread waits for the host's disk under its lock.
+struct Shared {
+    file: Arc<File>,
+    latest: Option<Counterfoil>,
+    failure: Option<Error>,
+}
+
+/// What the thread that writes has to itself.
+struct Writer {
+    path: PathBuf,
+    shared: Arc<Mutex<Shared>>,
+    /// What the file has.
+    written: Option<Counterfoil>,
 }
 
 impl CounterfoilFile {
     /// For the disk in `folder`, in a folder of the `host` that is not put back with it.
     pub fn open(folder: &Path, host: &Path) -> Result<Self, Error> {
         let path = host.join(name_for(PREFIX, folder)?);
-        let file = Arc::new(open_own(&path)?);
+        let file = open_held(&path)?;
         let mut bytes = [0; BYTES];
         let found = file.read_exact_at(&mut bytes, 0).ok().and_then(|()| decode(&bytes));
+        let shared = Arc::new(Mutex::new(Shared { file, latest: None, failure: None }));
 
-        // What fails is tried again after the next batch. The disk is then only as safe as on another host.
-        let (synced, mut unswept) = (file.clone(), Some(PathBuf::from(host)));
-        let syncer = repeat("foil-sync", SYNC_EVERY, move || {
-            synced.sync_data().ok();
-            if let Some(host) = unswept.take() {
+        let (synced, host, mut named) = (shared.clone(), PathBuf::from(host), Weak::new());
+        let syncer = repeat("foil-sync", (SYNC_EVERY, Duration::MAX), move || {
+            let file = lock(&synced).file.clone();
+            file.sync_data().ok();
+            if !std::mem::replace(&mut named, Arc::downgrade(&file)).ptr_eq(&named) {
                 sync_path(&host).ok();
                 sweep(&host, PREFIX, ALWAYS_KEPT);
             }
         });
-        let latest = Arc::new(Mutex::new(None));
-        let (syncer, unwritten) = (syncer.map_err(failed("follow", &path))?, latest.clone());
-        let writer = repeat("foil-write", WRITE_EVERY, move || {
-            write(&file, &unwritten);
-            syncer.try_send(()).ok();
+        let syncer = syncer.map_err(failed("follow", &path))?;
+        let mut writer = Writer { path: path.clone(), shared: shared.clone(), written: None };
+        let writer = repeat("foil-write", (WRITE_EVERY, LOOK_EVERY), move || {
+            let wrote = writer.write();
+            if wrote == Ok(true) {
+                syncer.try_send(()).ok();
+            }
+            lock(&writer.shared).failure = wrote.err();
         });
-        Ok(Self { found, latest, writer: writer.map_err(failed("follow", &path))? })
+        Ok(Self { found, shared, writer: writer.map_err(failed("follow", &path))? })
     }
 }
 
@@ -62,10 +83,47 @@ impl HostDisk for CounterfoilFile {
         self.found
     }
 
-    fn note(&self, counterfoil: Counterfoil) {
-        *self.latest.lock().expect("nothing panics under this lock") = Some(counterfoil);
+    fn note(&self, mut counterfoil: Counterfoil) {
+        let mut shared = lock(&self.shared);
+        counterfoil.has_settled |= shared.latest.is_some_and(|it| it.has_settled);
+        shared.latest = Some(counterfoil);
+        drop(shared);
         self.writer.try_send(()).ok();
     }
+
+    fn settle(&self) {
+        lock(&self.shared).latest.iter_mut().for_each(|it| it.has_settled = true);
+        self.writer.try_send(()).ok();
+    }
+
+    fn failure(&self) -> Option<Error> {
+        lock(&self.shared).failure.clone()
+    }
+}
+
+impl Writer {
+    /// Makes the file again if it has been deleted. Returns whether there was anything to write.
+    fn write(&mut self) -> Result<bool, Error> {
+        let mut file = lock(&self.shared).file.clone();
+        if file.metadata().map_err(failed("look at", &self.path))?.nlink() == 0 {
+            (file, self.written) = (open_held(&self.path)?, None);
+            lock(&self.shared).file = file.clone();
+        }
+        let latest = lock(&self.shared).latest;
+        let Some(news) = latest.filter(|_| latest != self.written) else { return Ok(false) };
+        file.write_all_at(&encode(news), 0).map_err(failed("write", &self.path))?;
+        self.written = latest;
+        Ok(true)
+    }
+}
+
+/// Programs that clean temporary folders leave a locked file alone.
+fn open_held(path: &Path) -> Result<Arc<File>, Error> {
+    open_own(path).inspect(|file| _ = file.try_lock_shared()).map(Arc::new)
+}
+
+fn lock(shared: &Mutex<Shared>) -> MutexGuard<'_, Shared> {
+    shared.lock().expect("nothing panics under this lock")
 }
 
 /// Deletes the counterfoil of a stopped node's disk, as if its `host` had been replaced.
@@ -73,25 +131,20 @@ pub fn forget_counterfoil(folder: &Path, host: &Path) -> Result<(), Error> {
     delete(&host.join(name_for(PREFIX, folder)?))
 }
 
-/// Starts a thread that does `work` after each wake, with a `pause` in between. It ends after the last.
+/// Starts a thread that does `work` after each wake, or a wait of `at_most`, with a `pause` in between. It ends after the last.
 fn repeat(
     name: &str,
-    pause: Duration,
+    (pause, at_most): (Duration, Duration),
     mut work: impl FnMut() + Send + 'static,
 ) -> std::io::Result<SyncSender<()>> {
     let (wake, wakes) = sync_channel(1);
     thread::Builder::new().name(name.into()).spawn(move || {
-        for () in wakes {
+        while wakes.recv_timeout(at_most) != Err(RecvTimeoutError::Disconnected) {
             work();
             thread::sleep(pause);
         }
     })?;
     Ok(wake)
-}
-
-fn write(file: &File, latest: &Mutex<Option<Counterfoil>>) {
-    let latest = *latest.lock().expect("nothing panics under this lock");
-    latest.into_iter().for_each(|it| _ = file.write_all_at(&encode(it), 0));
 }
 
 /// They share one sector, which no crash tears.
@@ -234,7 +287,36 @@ mod tests {
                 assert_eq!(seal.has_settled(), has_settled);
                 seal.settle();
             });
+            // The power fails again before a first batch.
+            site.run(host, 0, || ());
         }
+    }
+
+    #[test]
+    fn an_idle_run_writes_that_it_has_settled_and_makes_its_file_again_or_says_why_not() {
+        let site = Site::new();
+        let (data, host) = (site.path("data"), site.path("one"));
+        drop(folder::open(&data, 1, 0, 1, Options::default()).unwrap());
+        let path = host.join(name_for(PREFIX, &data).unwrap());
+        let noted = Counterfoil { run: 7 << 40, synced: Lsn(9), has_settled: false };
+        let until_it_has = |it| {
+            while fs::read(&path).ok() != Some(encode(it)) {
+                thread::sleep(WRITE_EVERY);
+            }
+        };
+        let file = CounterfoilFile::open(&data, &host).unwrap();
+        file.note(noted);
+        until_it_has(noted);
+        fs::rename(&host, site.path("gone"))
+            .and_then(|()| fs::remove_dir_all(site.path("gone")))
+            .unwrap();
+        while file.failure().is_none() {
+            thread::sleep(WRITE_EVERY);
+        }
+        fs::create_dir(&host).unwrap();
+        until_it_has(noted);
+        file.settle();
+        until_it_has(Counterfoil { has_settled: true, ..noted });
     }
 
     #[test]

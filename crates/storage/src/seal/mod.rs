@@ -53,6 +53,11 @@ pub(crate) trait HostDisk: Send + Sync {
 
     /// Replaces that soon, and does not wait.
     fn note(&self, counterfoil: Counterfoil);
+
+    /// The same for the last that was noted, as one that has settled.
+    fn settle(&self);
+
+    fn failure(&self) -> Option<Error>;
 }
 
 /// What a host has for a disk.
@@ -107,9 +112,16 @@ pub struct Seal {
 }
 
 impl Seal {
-    /// Notes, with the next batch, that no seal of the volume on another host counts any more. That holds until it runs elsewhere.
+    /// Notes that no seal of the volume on another host counts any more. That holds until it runs elsewhere.
     pub fn settle(&self) {
-        self.has_settled.store(true, Relaxed);
+        if !self.has_settled.swap(true, Relaxed) {
+            self.disk.iter().for_each(|it| it.settle());
+        }
+    }
+
+    /// Why the counterfoil could not be written at the last try.
+    pub fn counterfoil_failure(&self) -> Option<Error> {
+        self.disk.as_ref()?.failure()
     }
 
     /// Whether this run or an earlier one has noted that.
@@ -144,7 +156,9 @@ impl Seal {
         if counterfoil.is_some_and(|it| it.synced > last || note.has_missed(it.run, MANY_RUNS)) {
             found = LastSeal::Behind;
         }
-        let run = note::name_after(sealed, random);
+        // A run that ends before its first batch must not look like one on another host.
+        let before_reboot = counterfoil.and_then(|it| note.last_since(it.run, MANY_RUNS));
+        let run = note::name_after(sealed.or(before_reboot), random);
         let has_settled =
             counterfoil.is_some_and(|it| it.has_settled && !note.has_left(it.run, MANY_RUNS));
         let seal = Self { memory, disk, run, has_settled: Arc::new(has_settled.into()) };

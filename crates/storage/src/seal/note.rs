@@ -62,10 +62,14 @@ impl Note {
         self.names().first() == Some(&run)
     }
 
-    /// Whether it has been through `run`, and then through one on another host or in another boot.
+    /// Its last run, if that was `run` or followed it on the same host.
+    pub(super) fn last_since(&self, run: u64, reach: u64) -> Option<u64> {
+        self.names().first().copied().filter(|name| name.wrapping_sub(run) < reach)
+    }
+
+    /// Whether it has been through `run`, and then through one on another host.
     pub(super) fn has_left(&self, run: u64, reach: u64) -> bool {
-        !self.has_missed(run, reach)
-            && self.names().first().is_none_or(|name| name.wrapping_sub(run) >= reach)
+        !self.has_missed(run, reach) && self.last_since(run, reach).is_none()
     }
 
     /// A name that is later by less than `reach` stands for `run`, since a start can end between its note and its seal.
