@@ -7,7 +7,8 @@
 **Cause.** A hold let writes to other keys by, and a decider's part can be read a commit before a holder's has its version.
 
 **Fix.** [`leading/trade_order`](../../crates/partition/src/leading/trade_order.rs): a write waits for the writing holds that were there when it came. Any trade that its sender can have seen is among those.
-A leader asks the decider of a hold that keeps a write waiting once that is a second old, and lets writes by if the hold outlasts another second. Nothing stored or sent changes.
+Once such a hold is 200 ms old, its leader [probes](../../crates/shard/src/trades/probes.rs) the decider. If that has no decision, nobody has seen the trade, and the writes that came before the probe go on.
+Otherwise it inquires when the hold is a second old, and lets writes by if it outlasts another second. Nothing stored or sent changes.
 
 A trade is a write too. It waits at its `Locate`, or at its only preparation, so it holds nothing meanwhile. It does not wait for holds on its own keys, which it follows anyway, so a line stays as it was.
 
@@ -16,7 +17,7 @@ A trade is a write too. It waits at its `Locate`, or at its only preparation, so
 | A hold keeps every write and preparation out | Trades on one partition go in turn, and overlapping ones starve a write |
 | Reserve the part's version when it prepares | A part then comes before a write that its decision may depend on, which is the same bug mirrored. A release leaves a gap (P17) |
 | Commit the holds of a partition in the order in which they were taken | Cheaper for a busy holder. But a decided trade then waits for an undecided one, which may wait for its keys elsewhere: a circle that only an inquiry ends |
-| Ask the decider, without a fence, whether it has decided | As slow as the wait, and a new message for each hold |
+| Only wait, with no probe | That was the first form. A tester slowed a third part's disks to 500 ms, and a healthy holder's puts waited 900 ms, and some failed. Probing at once would be as slow as most waits, and a read for each hold |
 | Never let writes by | It ends the last case too, and a dark decider then stops the whole partition. [The patch](a-write-before-a-trade-that-it-had-seen.patch) fails three stories of writes beside a dark decider |
 
 **What is left.** A holder H that hears nothing of its decider D for two seconds. In one history D has decided, a client has read its part, and then writes to H. In the other, the client writes to H first, and then does what lets D decide.
@@ -25,10 +26,10 @@ Refusing in both stops a `local` partition for another zone's outage (P34, P37).
 
 **Tests.** `trades::order`, and the expected failure `trades::neighbours::open_bug_a_write_that_follows…`.
 
-**Cost.** A write to a partition that is in a trade waits for the rest of that trade, which may be in another zone. If its coordinator has died that takes a second, and if its decider is dark two or three, once for each leader.
-A trade that is merely slow is begun again after one second, where it had one to two. A trade of three parts or more reads each before it prepares. A new leader that may inherit a hold has writes wait for one round.
+**Cost.** A write to a partition that is in a trade waits for the rest of that trade, or for up to 200 ms and two round trips to its decider. If its coordinator has died that takes a second, and if its decider is dark two or three, once for each leader.
+Until a roll has ended, a decider or coordinator of `bf22d2d2` does not keep this order. A trade of three parts or more reads each before it prepares. A new leader that may inherit a hold has writes wait for one round.
 
-These are alternating runs on four cores of a busy machine, with disks in memory and 2 ms between nodes. The lab's `trades` had nine nodes and 2,500 writes a second. Its noise hides any change, except perhaps at p99.9.
+These are alternating runs of the first form, on four cores of a busy machine, with disks in memory and 2 ms between nodes. The lab's `trades` had nine nodes and 2,500 writes a second. Its noise hides any change, except perhaps at p99.9.
 
 | ms | before | after |
 |---|---|---|

@@ -62,6 +62,8 @@ pub enum Effect {
     Settle(Box<Leftover>),
     /// The same in a second, since the attempt may be young and this leader will not see it again.
     SettleLater(Box<Leftover>),
+    /// Ask this hold's decider whether it is [`crate::Input::Undecided`].
+    Probe(Box<Leftover>),
     /// What it keeps for its keyspace's feed, if it leads and any group has yet to acknowledge something.
     Backlog(Option<Backlog>),
     /// Whether it leads and has timers, of which some may be new. `None` if only a page can tell.

@@ -28,6 +28,8 @@ pub enum Input<'a> {
     Report(Member, &'a Report),
     /// The directory has answered.
     Directory(DirectoryNews),
+    /// The decider of this attempt at a trade had no decision of it, at some moment after that time.
+    Undecided(edgeward_store::RequestId, edgeward_cluster::Instant),
 
     /// The turn is ending, so proposals and reads must leave now.
     Flush,

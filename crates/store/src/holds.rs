@@ -183,7 +183,7 @@ impl Holds {
     }
 
     /// A trade's outcome is not told until every part has its version. A decision from below level 3 names
-    /// only its attempt, which has the time of the client's ID.
+    /// only its attempt, which has the time of the client's ID. A holder looks up the attempt's own ID, to hear that it is undecided.
     pub(crate) fn hold_up(&self, read: &Read) -> bool {
         let Some(id) = read.request_id() else {
             return self.oldest_against(Claim::of_read(read).as_slice()).is_some();
@@ -192,7 +192,7 @@ impl Holds {
         let mut decisions = self.decisions.iter().filter(|it| it.0.issued_ms() == id.issued_ms());
         decisions.any(|(attempt, _)| {
             let ids = self.endings.requests_of(*attempt);
-            ids.is_empty() || ids.contains(&id) || ids.contains(&other_id)
+            *attempt == id || ids.is_empty() || ids.contains(&id) || ids.contains(&other_id)
         })
     }
 

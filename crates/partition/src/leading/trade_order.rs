@@ -1,7 +1,7 @@
 //! Gives a write a later version than any trade that its sender can have seen in another partition.
 //!
-//! **The rule: a write is proposed only once the writing holds that were here when it came have ended, or their
-//! deciders have left an inquiry unanswered.** Later holds keep it no longer, so it never starves.
+//! **The rule: a write is proposed only once each writing hold that was here when it came has ended, or its decider has
+//! since had no decision, or has left an inquiry unanswered.** Later holds keep it no longer, so it never starves.
 //!
 //! A trade waits likewise, but only while it holds nothing, so none waits in a circle: its coordinator first locates
 //! each part, unless that is the only one to prepare. See `journal/bugs/a-write-before-a-trade-that-it-had-seen.md`.
@@ -17,7 +17,11 @@ use crate::core::Core;
 use crate::effect::{Effect, RequestKey};
 use crate::env::Env;
 
-/// A hold that keeps a write waiting is inquired after at this age. That abandons an attempt which is only slow.
+/// At this age the decider of a hold that keeps a write waiting is probed. Most holds have ended by then.
+const PROBE_AFTER: Duration = ms(200);
+/// A probe that takes longer has met a decision or an outage.
+const PROBED_WITHIN: Duration = ms(500);
+/// An inquiry then follows, but not before this age. It abandons an attempt which is only slow.
 const INQUIRE_AFTER: Duration = ms(1000);
 /// A decider that takes longer to end the hold is out of reach. A failover fits in the two.
 const ANSWER_WITHIN: Duration = ms(1000);
@@ -31,20 +35,56 @@ pub(super) struct TradeOrder {
     /// Holds that were seen by then may be an earlier leader's, so they count as older than every request.
     inherited_by: Instant,
     has_inherited: bool,
-    /// Each with when the last hold that it waits for was seen.
-    waiting: Vec<(Instant, RequestKey)>,
+    waiting: Vec<Waiter>,
+}
+
+struct Waiter {
+    key: RequestKey,
+    came_at: Instant,
+    /// When the last hold that it waits for was seen.
+    last: Instant,
 }
 
 struct Seen {
     attempt: RequestId,
     may_write: bool,
     at: Instant,
+    /// Of a probe that is yet to be answered.
+    probed_at: Option<Instant>,
+    /// No request that had come by then can have seen the trade.
+    undecided_at: Option<Instant>,
     inquired_at: Option<Instant>,
 }
 
+/// What a hold's decider is asked.
+#[derive(Clone, Copy)]
+pub(super) enum Question {
+    Probe,
+    Inquiry,
+}
+
 impl Seen {
+    fn new((attempt, may_write): (RequestId, bool), at: Instant) -> Self {
+        Self { attempt, may_write, at, probed_at: None, undecided_at: None, inquired_at: None }
+    }
+
     fn is_awaited(&self, now: Instant) -> bool {
         self.may_write && self.inquired_at.is_none_or(|at| now < at + ANSWER_WITHIN)
+    }
+
+    fn holds_up(&self, came_at: Instant, now: Instant) -> bool {
+        self.is_awaited(now) && self.undecided_at < Some(came_at)
+    }
+
+    /// When it is next to be acted on, and with which question. With none, it is then awaited no longer.
+    fn next_step(&self) -> (Instant, Option<Question>) {
+        match (self.inquired_at, self.probed_at) {
+            (Some(at), _) => (at + ANSWER_WITHIN, None),
+            (None, None) => (self.at + PROBE_AFTER, Some(Question::Probe)),
+            (None, Some(at)) => {
+                ((self.at + INQUIRE_AFTER).max(at + PROBED_WITHIN), Some(Question::Inquiry))
+            }
+        }
     }
 }
 
@@ -69,17 +109,19 @@ impl TradeOrder {
                 let claims = Claims::of_write(body);
                 let mut sharing = state.holds_against(&claims).peekable();
                 let others = earlier.iter().filter(|it| sharing.next_if_eq(&it.attempt).is_none());
-                others.fold(None, |last, it| it.is_awaited(now).then_some(it).or(last))
+                others.fold(None, |last, it| it.holds_up(came_at, now).then_some(it).or(last))
             }
-            _ => earlier.iter().rfind(|it| it.is_awaited(now)),
+            _ => earlier.iter().rfind(|it| it.holds_up(came_at, now)),
         };
         let Some(last) = last else { return Ok(false) };
         if self.waiting.len() >= super::MAX_QUEUED {
             return Err(Failure::Overloaded);
         }
-        self.waiting.push((last.at, key));
+        let is_first =
+            self.waiting.last().is_none_or(|it| it.last < last.at || last.undecided_at.is_some());
+        self.waiting.push(Waiter { key, came_at, last: last.at });
         env.push(Effect::HeldUp { key, is_stuck: false });
-        (self.waiting.len() == 1).then(|| self.set_timer(env));
+        is_first.then(|| self.set_timer(env));
         Ok(true)
     }
 
@@ -90,47 +132,75 @@ impl TradeOrder {
         }
         let mut holds = state.holds().peekable();
         self.holds.retain(|seen| holds.next_if(|it| it.0 == seen.attempt).is_some());
-        let at = env.now();
-        let new = |(attempt, may_write)| Seen { attempt, may_write, at, inquired_at: None };
-        self.holds.extend(holds.map(new));
+        self.holds.extend(holds.map(|it| Seen::new(it, env.now())));
         self.let_go(env);
     }
 
-    /// The attempts to inquire after now.
-    pub(super) fn overdue(&self, now: Instant) -> impl Iterator<Item = RequestId> {
-        let old = self.holds.iter().take_while(move |it| now >= it.at + INQUIRE_AFTER);
-        old.filter(|it| it.may_write && it.inquired_at.is_none() && !self.waiting.is_empty())
-            .map(|it| it.attempt)
+    /// What to ask now, and about which attempts.
+    pub(super) fn overdue(&self, now: Instant) -> impl Iterator<Item = (RequestId, Question)> {
+        self.awaited(now).filter_map(move |it| {
+            let (at, question) = it.next_step();
+            Some((it.attempt, question.filter(|_| at <= now)?))
+        })
     }
 
-    pub(super) fn on_inquired(&mut self, is_inquired: impl Fn(RequestId) -> bool, now: Instant) {
-        for hold in self.holds.iter_mut().filter(|it| is_inquired(it.attempt)) {
-            hold.inquired_at.get_or_insert(now);
+    pub(super) fn on_asked(&mut self, asked: impl Fn(RequestId) -> Option<Question>, now: Instant) {
+        for hold in &mut self.holds {
+            match asked(hold.attempt) {
+                Some(Question::Probe) => hold.probed_at = Some(now),
+                Some(Question::Inquiry) => _ = hold.inquired_at.get_or_insert(now),
+                None => {}
+            }
         }
+    }
+
+    pub(super) fn on_undecided(&mut self, attempt: RequestId, at: Instant, env: &mut Env) {
+        let Some(hold) = self.holds.iter_mut().find(|it| it.attempt == attempt) else { return };
+        (hold.probed_at, hold.undecided_at) = (None, hold.undecided_at.max(Some(at)));
+        self.on_timer(env);
     }
 
     pub(super) fn on_timer(&mut self, env: &mut Env) {
         self.let_go(env);
-        (!self.waiting.is_empty()).then(|| self.set_timer(env));
+        self.set_timer(env);
     }
 
     pub(super) fn end(self, env: &mut Env) {
-        env.reroute(self.waiting.into_iter().map(|(_, key)| key));
+        env.reroute(self.waiting.into_iter().map(|it| it.key));
     }
 
     fn let_go(&mut self, env: &mut Env) {
         if self.waiting.is_empty() {
             return;
         }
-        let first = self.holds.iter().find(|it| it.is_awaited(env.now())).map(|it| it.at);
-        let free = self.waiting.extract_if(.., |(last, _)| first.is_none_or(|it| *last < it));
-        env.reroute(free.map(|(_, key)| key));
+        // Only one that holds a request up for longer than all before it can be the first to hold any up.
+        let mut firsts: Vec<&Seen> = Vec::new();
+        for hold in self.holds.iter().filter(|it| it.is_awaited(env.now())) {
+            if firsts.last().is_none_or(|it| hold.undecided_at < it.undecided_at) {
+                firsts.push(hold);
+            }
+            if hold.undecided_at.is_none() {
+                break;
+            }
+        }
+        let is_free = |waiter: &mut Waiter| {
+            firsts.iter().all(|it| waiter.last < it.at || it.undecided_at >= Some(waiter.came_at))
+        };
+        env.reroute(self.waiting.extract_if(.., is_free).map(|it| it.key));
+    }
+
+    /// The holds that some request may be waiting for.
+    fn awaited(&self, now: Instant) -> impl Iterator<Item = &Seen> {
+        let last = self.waiting.iter().map(|it| it.last).max();
+        let came_at = self.waiting.iter().map(|it| it.came_at).max().unwrap_or_default();
+        self.holds
+            .iter()
+            .take_while(move |it| Some(it.at) <= last)
+            .filter(move |it| it.holds_up(came_at, now))
     }
 
     fn set_timer(&self, env: &mut Env) {
-        let awaited = self.holds.iter().filter(|it| it.is_awaited(env.now()));
-        let due = |it: &Seen| it.inquired_at.map_or(it.at + INQUIRE_AFTER, |at| at + ANSWER_WITHIN);
-        awaited.map(due).min().inspect(|at| env.wake(*at));
+        self.awaited(env.now()).map(|it| it.next_step().0).min().inspect(|at| env.wake(*at));
     }
 }
 

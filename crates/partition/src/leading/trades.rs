@@ -5,7 +5,7 @@
 //! **What is unsettled at two reviews in a row is taken out of its coordinator's hands.** A leader also reviews as it
 //! begins. As it ends it leaves the next review to its shard, or a partition that kept moving would keep its holds for ever.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use edgeward_cluster::{Instant, View, ms};
@@ -15,7 +15,7 @@ use edgeward_schema::{Address, Failure, Operation, Request, SYSTEM_KEYSPACE};
 use edgeward_store::{Body, Claims, Level, Party, Rejection, RequestId, State, Unsettled};
 
 use super::lines::Lines;
-use super::trade_order::{TradeOrder, is_ordered, may_inherit_hold};
+use super::trade_order::{Question, TradeOrder, is_ordered, may_inherit_hold};
 use crate::core::Core;
 use crate::effect::{Effect, RequestKey};
 use crate::env::Env;
@@ -50,22 +50,27 @@ impl Open {
             self.stuck.insert(attempt);
             env.push(Effect::Settle(Box::new(leftover)));
         }
-        self.order.on_inquired(|it| self.stuck.contains(&it), env.now());
+        self.order.on_asked(|it| self.stuck.contains(&it).then_some(Question::Inquiry), env.now());
         self.suspects = state.unsettled().map(|(attempt, _)| attempt).collect();
     }
 
-    /// Writes do not wait for the second review.
-    fn inquire_after_overdue(&mut self, core: &mut Core, env: &mut Env) {
-        let overdue = BTreeSet::from_iter(self.order.overdue(env.now()));
+    /// Asks the deciders of the holds that keep writes waiting.
+    fn ask_after_overdue(&mut self, core: &mut Core, env: &mut Env) {
+        let overdue = BTreeMap::from_iter(self.order.overdue(env.now()));
         if overdue.is_empty() {
             return self.order.on_timer(env);
         }
         residency::load_head(core, env);
         let Some(state) = core.content().cached() else { return };
-        for (attempt, it) in state.unsettled().filter(|(it, _)| overdue.contains(it)) {
-            env.push(Effect::Settle(Box::new(leftover(attempt, &it, core.descriptor().address()))));
+        for (attempt, it) in state.unsettled() {
+            let leftover = || Box::new(leftover(attempt, &it, core.descriptor().address()));
+            match (overdue.get(&attempt), &it) {
+                (Some(Question::Probe), Unsettled::Hold(_)) => env.push(Effect::Probe(leftover())),
+                (Some(Question::Inquiry), _) => env.push(Effect::Settle(leftover())),
+                _ => {}
+            }
         }
-        self.order.on_inquired(|it| overdue.contains(&it), env.now());
+        self.order.on_asked(|it| overdue.get(&it).copied(), env.now());
         self.order.on_timer(env);
     }
 
@@ -182,6 +187,10 @@ impl Trades {
         kept.unwrap_or(Ok(false)).map_err(|it| env.answer(key, Err(it))).unwrap_or(true)
     }
 
+    pub(super) fn on_undecided(&mut self, attempt: RequestId, at: Instant, env: &mut Env) {
+        self.0.iter_mut().for_each(|it| it.order.on_undecided(attempt, at, env));
+    }
+
     /// Looks at a state that has changed, or has just been loaded.
     #[inline]
     pub(super) fn on_change(&mut self, core: &Core, env: &mut Env) {
@@ -194,7 +203,7 @@ impl Trades {
 
     pub(super) fn on_timer(&mut self, core: &mut Core, env: &mut Env) {
         let Some(open) = &mut self.0 else { return };
-        open.inquire_after_overdue(core, env);
+        open.ask_after_overdue(core, env);
         if env.now() < open.review_at {
             return env.wake(open.review_at);
         }

@@ -304,11 +304,8 @@ impl Router {
                     ForRouter::UnseenBacklog(id, it) => self.feeds.on_unseen(id, it, view),
                     ForRouter::Backlog(id, it) => self.feeds.on_backlog(id, it, partitions, view),
                     ForRouter::Trade(event) => {
-                        self.trades.on_event(
-                            distort(event, partitions.outbox_mut()),
-                            traffic,
-                            view,
-                        );
+                        let event = distort(event, partitions.outbox_mut());
+                        self.trades.on_event(event, partitions, traffic, view);
                     }
                 }
             } else if let Some(id) = self.inquiries.poll_turn(!admits(Rank::Routine, view)) {

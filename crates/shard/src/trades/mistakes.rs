@@ -27,6 +27,7 @@ pub(crate) fn distort(mut event: TradeEvent, outbox: &Outbox) -> TradeEvent {
         TradeEvent::Answer(..)
         | TradeEvent::Leftover(_)
         | TradeEvent::Suspect(_)
+        | TradeEvent::Probe(_)
         | TradeEvent::Refused(..) => {}
     }
     event

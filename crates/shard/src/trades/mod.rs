@@ -9,6 +9,7 @@ mod errand;
 mod keeping;
 mod locating;
 mod mistakes;
+mod probes;
 mod reading;
 mod rivals;
 mod room;
@@ -21,11 +22,13 @@ use edgeward_partition::RequestKey;
 use edgeward_paxos::PartitionId;
 use edgeward_schema::{Answer, Failure, Level, Operation, Response, Stage};
 
+use crate::partitions::Partitions;
 use crate::requests::{Place, TradeAsker};
 use crate::traffic::{TradeEvent, Traffic};
 use attempt::Attempt;
 use errand::{Errand, Progress};
 pub(crate) use mistakes::distort;
+use probes::Probes;
 use reading::Reading;
 use rivals::Rivals;
 use settlements::Settlements;
@@ -37,6 +40,7 @@ pub(crate) struct Trades {
     calls: BTreeMap<u64, (RequestKey, Call)>,
     last_number: u64,
     settlements: Settlements,
+    probes: Probes,
     rivals: Rivals,
 }
 
@@ -156,8 +160,18 @@ impl Trades {
         self.settlements.on_tick(traffic, view);
     }
 
-    pub(crate) fn on_event(&mut self, event: TradeEvent, traffic: &mut Traffic, view: View) {
+    pub(crate) fn on_event(
+        &mut self,
+        event: TradeEvent,
+        partitions: &mut Partitions,
+        traffic: &mut Traffic,
+        view: View,
+    ) {
         let (number, part, result) = match event {
+            TradeEvent::Probe(it) => return self.probes.send(*it, traffic, view),
+            TradeEvent::Answer(TradeAsker::Probe { number }, result) => {
+                return self.probes.on_ended((number, result.is_ok()), partitions, traffic, view);
+            }
             TradeEvent::Leftover(it) => return self.settlements.adopt(*it, traffic, view),
             TradeEvent::Suspect(it) => return self.settlements.adopt_later(*it, view),
             TradeEvent::Refused(key, it) => return self.begin_unless(Some(it), key, traffic, view),

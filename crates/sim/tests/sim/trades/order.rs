@@ -88,6 +88,29 @@ fn writes_wait_for_a_dark_decider_only_until_its_hold_is_two_seconds_old() -> Re
 }
 
 #[test]
+fn a_write_does_not_wait_for_a_trade_that_a_slow_third_part_keeps_undecided()
+-> Result<(), Violation> {
+    let mut market = Market::open()?;
+    let (bob, eve) = (market.bob.clone(), market.join("eve", 7)?);
+    let gift = market
+        .cluster
+        .draw_trade(NodeId(3), &[&market.ada, &bob, &eve].map(|it| (it, add("gold", 1))));
+    market.cluster.inflict_for(Harm::StalledLog.on(market.cluster.zone(ZoneId(2))), 900);
+    let call = market.cluster.begin_asking(None, NodeId(3), &bob, gift);
+    for _ in 0..3 {
+        let gem = market.cluster.identify(&Write::Transaction(add("gems", 1)));
+        market.cluster.wait(100)?;
+        assert_eq!(market.cluster.answer_to(call), None);
+        let gem = market.cluster.begin_asking(None, NodeId(3), &bob, gem);
+        market.cluster.wait(200)?;
+        assert!(matches!(market.cluster.answer_to(gem), Some(Ok(_))));
+    }
+    market.cluster.wait(2000)?;
+    assert!(matches!(market.cluster.answer_to(call), Some(Ok(_))));
+    Ok(())
+}
+
+#[test]
 fn holds_that_overlap_for_ever_keep_a_write_only_for_one_trades_time() -> Result<(), Violation> {
     let (mut market, mut gem) = (Market::open()?, None);
     for number in 0..60 {
