@@ -88,7 +88,10 @@ func (r *Run) dropUntilStopping(edition string) {
 		}
 	}()
 	defer stop()
-	_, _ = r.Layout.OperateUntil(ctx, "keyspace", "drop", edition, "--confirm", edition)
+	_, err := r.Layout.OperateUntil(ctx, "keyspace", "drop", edition, "--confirm", edition)
+	// Faults may fail it, and so may a rival drop of the same edition. It may be killed. Nothing else excuses it.
+	code := cluster.ExitCode(err)
+	r.verdict.Require(check.Backups, code <= 1 || code == 4, "a replaced edition's drop ended so: %v", err)
 }
 
 func (r *Run) backUp(keyspace string, rng *rand.Rand) {

@@ -36,9 +36,9 @@ A review of `bf22d2d2` found 43 bugs that the journal admitted and the [known is
 | A slow disk beside idle neighbours | Listed |
 | Promises that gained conditions | No bug of the product. Since then P67, P124 and P128 have become stronger, and P123 has gained one, whose cause is listed |
 | The starved story has no margin | Listed |
-| The story of a late node depends on timing | Listed |
+| The story of a late node depends on timing | Mended, [below](#tests) |
 | Two tests fail on a starved core | Listed |
-| Two stories of a slow receiver were eased | Listed |
+| Two stories of a slow receiver were eased | [They have their bounds again](../bugs/refills-at-the-floor.md) |
 | Two figures of the lab are loose | Listed |
 | Restores in tests always accepted a loss | Mended by `85660181` |
 | A fix has only a seed as its test | Listed |
@@ -48,6 +48,19 @@ A review of `bf22d2d2` found 43 bugs that the journal admitted and the [known is
 | What the last check did not try | Listed |
 | Go's race detector crashes | Listed |
 
+## Tests
+
+| test | finding |
+|---|---|
+| `an_old_leaders_note_does_not_erase_a_later_pin` | It passed without its own fix, since [a later one](../bugs/a-write-that-a-later-election-kept.md) empties those slots. The second leader's floor now reaches no voter, and the test fails without the note's hash |
+| `a_node_that_is_late_with_its_own_work…` | It failed on 4 seeds of 24. To stall a repair it lost each frame with a declaration, and the clients' writes in it. It now loses only the declarations, and passes on 25 of 25. Three other stories stall their repairs so. No assertion changed |
+| `a_former_group_that_has_gone_back…` | It passes on 24 seeds of 24. The cause of its one failure is still listed |
+| The two seeds with leftover pages | A story of a repair, a return and three minutes of rest moved no leader late, on 16 seeds. It did not show the failure, and was not kept |
+| Six expected failures that `39094036` eased | Those that still showed a bug are expected failures again: a retry that reads afresh, a write before a trade, a trade that expires too soon, and one that reads over 3.25 MiB |
+| The audit's `keyspace-drop` accepts an unknown fate | Sound. The scene later demands that the new keyspace lack that write. Even a write with no ID got that fate, at one node of ten |
+| The audit ignored how a replaced edition's drop ended | It may still fail, since faults and rival drops fail it. A crash or a wrong usage now breaks the run |
+| `old_disks.rs` stalls its disk later at level 4 | Sound. It still catches its planted mistake, and the wait that it avoids has an expected failure in `waits.rs` |
+
 ## The audit
 
 These ran on `70298cac`, with nine or ten nodes on four cores of a machine whose load was 100 to 280.
@@ -55,7 +68,9 @@ These ran on `70298cac`, with nine or ten nodes on four cores of a machine whose
 | run | seed | what was broken |
 |---|--:|---|
 | `failing-volumes` | 105513348 | A new disk was refilled in 64 s, where 60 are allowed. It gained steadily, so the load explains that. The new `other-release` failed twice by its own fault: it expected other words, and that `bf22d2d2` would not tidy a killed disk |
-| `restarts` | 804194459 | Two of 426,570 calls were answered a second late, by one node at one instant |
+| `restarts` | 804194459 | Two of 426,570 calls were answered a second late, by one node at one instant, at a load of 208. That is the listed lateness of a starved node, by a guess |
+| `old-volumes` | 797854725 | nothing |
+| `upkeep` | 880800661 | Only a call that the audit already knew and that build did not, and the trial of a write with no ID above |
 
 `other-release` now starts `bf22d2d2`, which must exit and say why, on a node's disk and on an empty folder. Its peers need not refuse it, as they did `0579043e`.
 It may change `sealed` and `segment.new`, which is a known issue, and no other byte of a stopped node's disk.

@@ -46,7 +46,7 @@ The second tester read every changed test, and found [the new rule for a deposed
 | A new story of a starved follower became a check of the window's size | It no longer measures what clients wait |
 | The rest, and the `gap` before a `restored` | As strict |
 
-`an_old_leaders_note_does_not_erase_a_later_pin` may now pass without its own fix. Nobody has tried that.
+`an_old_leaders_note_does_not_erase_a_later_pin` did pass without its own fix, and [no longer does](the-omitted-bugs.md#tests).
 
 ## Leads
 

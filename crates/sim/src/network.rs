@@ -7,7 +7,7 @@ use edgeward_topology::NodeId;
 
 use crate::agenda::{Event, MS, Micros, Packet, SECOND};
 use crate::machine::Input;
-use crate::{Blow, Cluster, Rare, Violation};
+use crate::{Blow, Cluster, Rare, Step, Violation};
 
 /// One way, inside a zone.
 pub(crate) const NEAR: Micros = 400;
@@ -48,6 +48,10 @@ impl Cluster {
         }
         if blow == Some(Blow::Swallow) {
             frame.messages.iter_mut().for_each(swallow);
+        } else if let Some(Blow::SwallowOnly(step)) = blow {
+            let takes_step =
+                |it: &&mut _| matches!(it, PeerMessage::Paxos(_, it) if Step::of(it) == Some(step));
+            frame.messages.iter_mut().filter(takes_step).for_each(swallow);
         }
         let Some(queued) = self.queue_frame(from, to, lane, &frame) else {
             self.transcript.frame(self.agenda.now(), format_args!("{from} -| {to}"), &frame);

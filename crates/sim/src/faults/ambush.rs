@@ -49,6 +49,8 @@ pub enum Blow {
     Lose,
     /// Its Paxos messages vanish, and neither end finds a loss. Only a bug could do that.
     Swallow,
+    /// Only its Paxos messages that take this step do.
+    SwallowOnly(Step),
     /// The frame is late by this many milliseconds.
     Delay(u64),
     /// The frame waits for [`Cluster::release_frames`].
@@ -79,7 +81,7 @@ impl Step {
         Self::Collected,
     ];
 
-    fn of(message: &Message) -> Option<Self> {
+    pub(crate) fn of(message: &Message) -> Option<Self> {
         Some(match message {
             Message::Declare { .. } => Self::Declare,
             Message::Declared { .. } => Self::Declared,

@@ -145,7 +145,8 @@ fn a_node_that_is_late_with_its_own_work_serves_its_clients_while_it_repairs()
 
 /// The other two go on committing, but each declaration of a repair is lost.
 fn lose_disk_beyond_repair(cluster: &mut Cluster, node: NodeId) {
-    (0..20_000).for_each(|_| cluster.lay(Ambush { step: Step::Declare, blow: Blow::Lose }));
+    let blow = Blow::SwallowOnly(Step::Declare);
+    (0..20_000).for_each(|_| cluster.lay(Ambush { step: Step::Declare, blow }));
     cluster.wipe(node);
 }
 
