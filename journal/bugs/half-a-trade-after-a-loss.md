@@ -33,3 +33,11 @@ The information could only have left Z if the trade had waited for all her earli
 A partner that still holds its keys [finishes the trade](../../docs/running/lost-zone.md) today.
 
 **Test.** `rolled::open_bug_a_trade_stays_whole_although_one_part_was_lost_unsaved`, an expected failure.
+
+## A repeat named no trades
+
+A run compared the survivors only with the partitions that it loaded itself. So if it was killed before its report, the repeat did not name their trades.
+Now a repeat asks each partition that was already restored what it remembers, and compares that. It leaves out trades of its own last second, which one side may not have shown yet.
+A trade goes unnamed if the same two have traded again since, if the restored one has had more partners than it remembers, or if it does not answer.
+The two sides date a trade differently, so a second is allowed between them: without that, the test named a whole trade in seven runs of eleven.
+The test is `a_repeat_names_the_trade_that_was_cut_and_none_made_since`.

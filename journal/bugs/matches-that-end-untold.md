@@ -32,3 +32,11 @@ Take two histories in which the cut-off zone issues different matches, and is th
 Holding a match's records back until its name has left the zone would close that, but a consumer with `--zones` is promised to carry on during a cut.
 So only a new kind of record is left, which has a consumer drop the matches of a registry that it does not list. We did not build that.
 The expected failure is `copied_names::open_bug_a_group_is_told_of_a_match_that_was_born_during_a_cut`.
+
+A keyspace that is confined to one zone has no copies of its registry either, since its names may not leave that zone.
+
+## An old edition in the lost zone
+
+This is open, and we made no attempt. After a whole restore, a group hears that a name has gone from that name's partition in the old edition.
+`lost restore` gives up only the edition that serves, so what the old one had in the lost zone is never offered again. A tester showed it on real nodes, twice in two runs.
+The old edition's directory still lists those names, so a fix could give each a generation that carries a gap, as for the matches above.

@@ -106,7 +106,7 @@ pub async fn replace(
     let is_fenced = survey.is_fence_open || survey.cause() == Cause::Zone && has_work;
     let mut names = recovery.give_up(admin, &mut survey, &loader, is_fenced).await?;
     let has_rebuilt = names.iter().any(|name| is_registry(name));
-    let partners = mend(recovery.holdings, &survey, &names, Some(&loader)).await?;
+    let mut partners = mend(recovery.holdings, &survey, &names, Some(&loader)).await?;
     let untold = untold::tell(admin, &survey, &loader).await;
     let marked: Vec<_> =
         survey.replaced.iter().filter(|name| !is_registry(name)).cloned().collect();
@@ -119,6 +119,7 @@ pub async fn replace(
         return Err(not_gone(&survey));
     }
     let tally = loader.finish();
+    partners.resume(admin, &survey, recovery.holdings).await;
     let mut risks = Risks { untold, ..partners.ask(admin, &survey).await };
     risks.named.extend(tally.dropped_trades.iter().map(|it| it.escape_ascii()).map(|name| {
         format!("{name} had trades under way, which below level 3 may be left half applied")

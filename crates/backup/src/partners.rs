@@ -9,8 +9,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use anyhow::Result;
 use bytes::Bytes;
 use edgeward_client::Error;
-use edgeward_client::api::Keyspace;
 use edgeward_client::api::list_partitions_response::Entry;
+use edgeward_client::api::{Keyspace, is_registry};
 use futures_util::{StreamExt, stream};
 use tokio::time::timeout;
 
@@ -21,7 +21,7 @@ use crate::evidence::{Errand, Inquiry, rank};
 use crate::image::{Image, Partner, Trades, public_name};
 use crate::source::{Source, has_ended};
 use crate::transfers::{End, Records};
-use crate::{Admin, Cause, Survey, own_copy};
+use crate::{Admin, Cause, Holdings, Survey, own_copy};
 
 /// A backup's clock and a partition's may be this far apart.
 const SKEW_MS: u64 = 1000;
@@ -31,6 +31,8 @@ pub(crate) struct Partners<'a> {
     keyspace: &'a str,
     /// Each with the time until which its image is complete.
     saved: BTreeMap<Bytes, (u64, Trades)>,
+    /// Those that an earlier run restored, each with the time since which its own trades may not be in `saved`.
+    resumed_ms: BTreeMap<Bytes, u64>,
     /// Those that were rolled along a trail. They make no cut with each other.
     rolled: Vec<Name>,
     risks: BTreeSet<String>,
@@ -56,10 +58,11 @@ impl<'a> Partners<'a> {
     /// One that has no image has made no trade.
     pub(crate) fn new(edition: &'a str, lost: &BTreeSet<Bytes>) -> Self {
         let saved = lost.iter().map(|name| (name.clone(), <_>::default())).collect();
-        let (rolled, risks, forgetful) = Default::default();
+        let (resumed_ms, rolled, risks, forgetful) = Default::default();
         Self {
             keyspace: public_name(edition),
             saved,
+            resumed_ms,
             rolled,
             risks,
             complete_ms: u64::MAX,
@@ -77,6 +80,37 @@ impl<'a> Partners<'a> {
         records.note(&name, &image.keys);
         self.risks.extend(records.of(&name).map(|it| in_doubt(&it)));
         self.rolled.extend((is_salvaged && image.read_at_ms > 0).then_some(name));
+    }
+
+    /// Adds those that an earlier run restored, since it may have been killed before it named their trades.
+    /// They have served since, so what they remember now takes the place of their images.
+    pub(crate) async fn resume(&mut self, admin: &Admin, survey: &Survey, holdings: &Holdings<'_>) {
+        let keyspace = self.keyspace;
+        let until_ms = survey.agreed_ms.map_or(u64::MAX, |it| it.saturating_sub(SKEW_MS));
+        let read = async |name: Bytes| {
+            admin.pay(0).await;
+            let page = timeout(ATTEMPT, Source::new(admin, keyspace, &name).end()).await;
+            let trades = page.ok()?.ok()?.summary.and_then(|it| it.trades).unwrap_or_default();
+            Some((name, Trades::from(trades)))
+        };
+        // One that seemed to await its restore may only have been slow to answer.
+        let names = survey.replaced.iter().chain(&survey.awaiting).filter(|it| !is_registry(it));
+        let names = Vec::from_iter(names.cloned());
+        let mut reads = stream::iter(names).map(&read).buffer_unordered(admin.pace.reads);
+        while let Some(read) = reads.next().await {
+            let Some((name, mut trades)) = read else { continue };
+            let complete_ms = holdings.get(&name).and_then(|it| it.complete_ms).unwrap_or_default();
+            // Each side dates a trade by when it applied its own part.
+            let later = trades.partners.iter_mut().filter(|it| it.at_ms > complete_ms);
+            later.for_each(|it| it.at_ms += SKEW_MS);
+            self.resumed_ms.insert(name.clone(), until_ms);
+            if let Some((_, saved)) = self.saved.get_mut(&name) {
+                saved.partners.extend(trades.partners);
+                continue;
+            }
+            let forgotten_ms = trades.forgotten_until_ms + SKEW_MS + 1;
+            self.saved.insert(name, (complete_ms.max(forgotten_ms), trades));
+        }
     }
 
     /// Asks every partition that is not lost.
@@ -157,6 +191,7 @@ impl<'a> Partners<'a> {
             let (keyspace, partition) = (survivor.keyspace.to_string(), survivor.partition.clone());
             let trade = Partner { keyspace, partition, at_ms: lost.at_ms };
             if lost.at_ms + SKEW_MS >= *complete_ms
+                && self.resumed_ms.get(&lost.partition).is_none_or(|it| lost.at_ms < *it)
                 && !saved.partners.iter().any(|it| it.is_as_late_as(&trade))
             {
                 self.risks.insert(cut_between(lost, survivor));

@@ -206,3 +206,28 @@ async fn open_bug_a_trade_stays_whole_although_one_part_was_lost_unsaved() {
     cluster.run(&format!("lost restore z2 --from {backup} --confirm z2"));
     assert_eq!(armed(&[&ada, &bob]).await.len(), 1, "half of the trade is left");
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_repeat_names_the_trade_that_was_cut_and_none_made_since() {
+    let cluster = TestCluster::running(3, &[]);
+    let (ada, bob) = (place(&cluster, "ada", "z2").await, place(&cluster, "bob", "z0").await);
+    let eve = place(&cluster, "eve", "z0").await;
+    ada.put("sword", "rare").await.unwrap();
+    let client = cluster.client().await;
+    let [ada, bob, eve] = [&ada, &bob, &eve].map(|it| seen_by(&client, it));
+    give(&ada, &eve).await;
+    give(&eve, &ada).await;
+    let backup = cluster.back_up("local", "");
+    give(&ada, &bob).await;
+    cluster.zone("z2").into_iter().for_each(|node| cluster.kill(node).unwrap());
+    cluster.restore_z2(&backup);
+    give(&ada, &eve).await;
+    // A repeat leaves out the trades of its last second.
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    let said = cluster.restore_z2(&backup);
+    assert!(
+        said.contains("local/ada may go back to before its last trade with local/bob"),
+        "{said}"
+    );
+    assert!(!said.contains("local/eve"), "{said}");
+}
