@@ -9,7 +9,7 @@
 **Fix.** The size halves six times as that room goes, down to 512 bytes. It needs no count for each subject, which [would be a new format for every page](players-shares.md#what-is-not-bounded).
 
 **Test.** `shares::a_crowd_with_small_partitions_leaves_room_for_a_modest_player`, which was expected to fail.
-The test of the 32 KiB had its disks at the very end of that room, and now has them at its start.
+The test of the 32 KiB had its disks at the very end of that room. It now tries its start, its middle and its end, each with its own size.
 
 **Cost.** A player's partition of 10 KiB stops growing 366 MiB sooner.
 

@@ -16,4 +16,21 @@ The starved follower's zone now serves as before within 4 to 12 s, in three runs
 
 **Cost.** A slow disk's clients wait longer while it takes such copies.
 
-**What is left.** While another zone is dark, or for a minute after its return, a needed member is not hurried. Nor is a refill whose leader has restarted since the disk was replaced.
+## Beside `871cc16f`
+
+Release builds of both ran at once on a quiet machine of 32 cores, under one lab, with 4 zones of 5 nodes and the disks in memory. Each run had a seed of its own.
+
+| | `871cc16f` | with this fix |
+|---|---|---|
+| One core, 6,000 partitions, an overload of 4,000 writes a second: a wiped disk is whole, s | 8.5 to 11.3, in ten runs | **15, 22, 23** |
+| Four cores, 14,000 partitions, 6,000 writes a second, a zone lost at about 12 s: the second by which 98% of the repairs are done | 44 to 49, in nine | 48 to 51, in six |
+| the runs of those that failed requests elsewhere, and how many | one: 7,747 | one: 85 |
+
+Our limit of 130 s ended the other runs before their reports: two of the old build's, and twelve of the new one's, which were slower to get there. So the first row may flatter it.
+The figures before the fix, 26 and 41 s, are from another machine.
+
+## What is left
+
+**A wiped disk on one core still takes twice as long as it did, and a lost zone about 3 s longer.** Neither is traced. In the slowest run before the fix, nodes were found slow again and again, and handed off hundreds of leaders a second.
+
+While another zone is dark, or for a minute after its return, a needed member is not hurried. Nor is a refill whose leader has restarted since the disk was replaced.

@@ -153,15 +153,20 @@ fn a_player_who_fills_the_disks_is_refused_before_the_other_players() -> Result<
 #[test]
 fn on_disks_that_are_filling_only_small_partitions_take_more_from_players() -> Result<(), Violation>
 {
+    // The disks have 1,024 MiB, which allows partitions of 32 KiB, 4 KiB and 512 bytes.
+    [(1025, 20_000), (1400, 2500), (2048, 300)].into_iter().try_for_each(check_small_partitions)
+}
+
+/// A partition takes `bytes` from a player once, and not twice.
+fn check_small_partitions((ample_room_mb, bytes): (u32, usize)) -> Result<(), Violation> {
     let mut plan = Plan::calm([2, 3, 1], &[Tolerance::LOCAL]);
-    // The disks have just less room than this.
-    plan.settings.placement.ample_room_mb = 1025;
+    plan.settings.placement.ample_room_mb = ample_room_mb;
     let (cluster, eve) = (&mut Cluster::start(plan)?, Some("eve"));
     cluster.settle()?;
     let names = names(cluster, 3);
     assert_eq!(write(cluster, eve, 0, &names[1], &hoard("a", 1 << 20))?, Err(Failure::NoRoom));
-    write(cluster, eve, 0, &names[2], &hoard("a", 20_000))?.expect("it is small");
-    assert_eq!(write(cluster, eve, 1, &names[2], &hoard("b", 20_000))?, Err(Failure::NoRoom));
+    write(cluster, eve, 0, &names[2], &hoard("a", bytes))?.expect("it is small");
+    assert_eq!(write(cluster, eve, 1, &names[2], &hoard("b", bytes))?, Err(Failure::NoRoom));
     put(cluster, Some("ada"), 0, &names[0])?.expect("she stores two bytes");
     write(cluster, None, 0, &names[2], &hoard("b", 1 << 20))?.expect("it is a server's");
     write(cluster, eve, 0, &names[2], &Write::DeletePartition)?.expect("it may free room");
