@@ -57,4 +57,4 @@ What checks and measurements found, each on the commit that it names.
 - [`peak` at `0078ca98`](peak-at-0078ca98.md), five times in turn with `bf22d2d2`: a shorter tail whose cause is not shown, more CPU, and balancing with no fault.
 - [What the manual compared](what-the-manual-compared.md): benchmarks of one commit beside another, and the seeds of known issues.
 - [The cases that did not pass](the-cases-that-did-not-pass.md): copies of ten that no longer set up, and a verdict on five that failed.
-- [The bugs that the list omitted](the-omitted-bugs.md): which are mended and which listed, the eased tests, and three runs of the audit.
+- [The bugs that the list omitted](the-omitted-bugs.md): which are mended and which listed, the eased tests, and some runs of the audit.

@@ -55,6 +55,7 @@ A review of `bf22d2d2` found 43 bugs that the journal admitted and the [known is
 | `an_old_leaders_note_does_not_erase_a_later_pin` | It passed without its own fix, since [a later one](../bugs/a-write-that-a-later-election-kept.md) empties those slots. The second leader's floor now reaches no voter, and the test fails without the note's hash |
 | `a_node_that_is_late_with_its_own_work…` | It failed on 4 seeds of 24. To stall a repair it lost each frame with a declaration, and the clients' writes in it. It now loses only the declarations, and passes on 25 of 25. Three other stories stall their repairs so. No assertion changed |
 | `a_former_group_that_has_gone_back…` | It passes on 24 seeds of 24. The cause of its one failure is still listed |
+| The detour among gateways | The product is at fault. On seeds 4, 9 and 12 of 16, a write across a link that fails eight times took 764 to 942 ms, where 650 are allowed. It is listed, and not traced |
 | The two seeds with leftover pages | A story of a repair, a return and three minutes of rest moved no leader late, on 16 seeds. It did not show the failure, and was not kept |
 | Six expected failures that `39094036` eased | Those that still showed a bug are expected failures again: a retry that reads afresh, a write before a trade, a trade that expires too soon, and one that reads over 3.25 MiB |
 | The audit's `keyspace-drop` accepts an unknown fate | Sound. The scene later demands that the new keyspace lack that write. Even a write with no ID got that fate, at one node of ten |
@@ -63,7 +64,7 @@ A review of `bf22d2d2` found 43 bugs that the journal admitted and the [known is
 
 ## The audit
 
-These ran on `70298cac`, with nine or ten nodes on four cores of a machine whose load was 100 to 280.
+The first four ran on `70298cac`, and the others on `f63ba627`, with nine or ten nodes on four cores of a machine whose load was 100 to 280.
 
 | run | seed | what was broken |
 |---|--:|---|
@@ -71,6 +72,8 @@ These ran on `70298cac`, with nine or ten nodes on four cores of a machine whose
 | `restarts` | 804194459 | Two of 426,570 calls were answered a second late, by one node at one instant, at a load of 208. That is the listed lateness of a starved node, by a guess |
 | `old-volumes` | 797854725 | nothing |
 | `upkeep` | 880800661 | Only a call that the audit already knew and that build did not, and the trial of a write with no ID above |
+| `failing-volumes`, with that scene mended | 137444198 | nothing |
+| `clocks` | 47970078 | nothing |
 
 `other-release` now starts `bf22d2d2`, which must exit and say why, on a node's disk and on an empty folder. Its peers need not refuse it, as they did `0579043e`.
 It may change `sealed` and `segment.new`, which is a known issue, and no other byte of a stopped node's disk.
