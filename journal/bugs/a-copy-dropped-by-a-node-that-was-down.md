@@ -26,9 +26,9 @@ To name the loss in every later tombstone would have needed a level, and an olde
 
 ## A leap with no loss
 
-A reader saw that any restore makes such a leap, and the simulator showed it: after a whole restore, a name that was deleted twice while a node was down left a false fork there.
+A reader saw that any restore makes such a leap. So after a whole restore, a name that was deleted twice while a node was down could leave a false fork there.
 Every write-off also leaves a fence in the catalog for good, so the leap now counts only in an edition that has one. Until the node has heard its keepers and has their catalog, the copy is forked for now.
 
-**Test.** `a_name_that_was_deleted_twice_after_a_restore_leaves_no_fork`.
+**Test.** `a_name_that_was_deleted_twice_after_a_restore_leaves_no_fork`. It also passes when the fence is not asked for, so it does not guard this fix, and the bug is known only by reading.
 
 **Cost.** Such a false fork can still come in an edition that has had a loss as well.

@@ -26,7 +26,7 @@ By reading, any candidate kept such an entry if the successor died before its fl
 
 The command went by a count of leaderless replicas. It now asks each node itself, which looks at its replicas of that keyspace until each has been *settled*: led by a node that answers, in an election whose floor it has.
 
-**Test.** `new_groups::its_old_writes_stay_out_although_its_successor_dies_as_the_group_begins`.
+**Test.** `new_groups::its_old_writes_stay_out_although_its_successor_dies_as_the_group_begins`. We have not seen it fail without the fix.
 
 **Cost.** Each node reads its table of partitions once for each new group.
 
