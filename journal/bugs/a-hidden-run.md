@@ -60,6 +60,9 @@ The stamp follows the legacy, where `bf22d2d2` does not look, so it needs no lev
 
 Two wrong guesses: that a start may renew the stamp of a lapsed seal, which let a second start pass, and that the minute is enough with several zones, where every long stop would then have waited.
 
+A tester found two reboots that looked like moves. A second power cut before the first batch left a name that the counterfoil lacked, so a run is now named after that. And an idle node never wrote that it had settled.
+The stories of a stale seal clone the host, so that a mate's sighting refuses, and not the lapse.
+
 **Tests.** The model's `no_run_that_was_vouched_for_hides_behind_a_seal` has lost its exception, and finds a word that skips either wait. In `seals`, `one_that_no_live_node_heard_has_waited_for_the_seal_to_lapse` replaces the story that demanded service in the first history.
 `a_word_for_a_moved_volume_waits_for_keepers_in_other_zones` replaces the one in which keepers heard a run and could not answer, since such a run no longer votes.
 

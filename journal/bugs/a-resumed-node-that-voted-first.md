@@ -29,10 +29,14 @@ or a few lost questions would have caught up with what its copy had sent. Reques
 Writing the model showed two more holes in the first attempt. A peer that has restarted has lost its count of frames, so its answer says nothing. And mates that were resumed together agree, so a node that is asking answers only other zones.
 While it asks, its seal counts as lapsed, or a kill would end the doubt. The questions are `RunWanted`, which `bf22d2d2` answers, so it needs no level.
 
-**Tests.** The model `resumes`, the simulator's `standstills`, and the server's `sentinel`. `so_does_one_that_thaws` is unchanged. The tester's image of a real process is refused, with one zone and with three.
+A tester then stopped a zone for good with a pause of 3 s: another zone was dark, and three keepers of six were no majority. A majority is needed only against a copy that was vouched for, which takes a minute. So half end a shorter standstill.
+Going on beside peers that were silent before the standstill is not safe, since one may have come back for the image's run alone.
+
+**Tests.** The model `resumes`, the simulator's `standstills`, and the server's `sentinel`. `so_does_one_that_thaws` is unchanged. The tester's image of a real process is refused, with one zone and with three (the cases `mended-resumed-volume`).
+With every pause of half a second taken for a machine's, 169 of 200 seeds passed. The other 31 ended because a request that the node already held was answered late, by up to 3 s, since the inquiry prolongs the pause. On real nodes, reads were served 0.3 s after a freeze.
 
 **Cost.** One thread that wakes four times a second, and two more readings of a clock in each turn. After a machine's pause the node turns requests away for 100 ms and a round trip.
-Beside a dead mate, it then waits for that mate or a word if the cluster has one zone, or its zone is cut off. A pause by a cgroup's freezer sends no signal, and counts as the machine's.
+Beside a dead mate, it then waits for that mate or a word if the cluster has one zone, or it hears under half of its keepers. A pause by a cgroup's freezer sends no signal, and counts as the machine's.
 
 ## What is left
 
@@ -40,5 +44,5 @@ Beside a dead mate, it then waits for that mate or a word if the cluster has one
 |---|---|---|
 | No clock shows 2 s | It never stopped, or was starved for a moment | Take a round trip to another zone before each vote |
 | Only the wall clock shows it, and too few answer | The clock was set beside a dead mate | Let a wrong clock stop a zone |
-| The mate that voted is dead, and most keepers were cut off from the image until the resume | It was paused beside a dead mate | Make every such pause wait for an operator, in every cluster |
+| The mate that voted is dead, and half of the keepers were cut off from the image until the resume | It was paused beside a dead mate | Make every such pause wait for an operator, in every cluster |
 | The whole machine was saved while the process was stopped, and is resumed within the minute | The process was stopped | Do the same to every stop and restart |

@@ -19,6 +19,8 @@ It is in `/var/tmp`, which every user can write and a reboot leaves. The files i
 
 A wrong guess: that a counterfoil can use the seal's test of run names. It misses the runs of an older release, and about 32 of those made a sound disk look old. Its test now allows for 100,000.
 
+A tester found two silent ways to lose it: the file was deleted while the node ran, or its folder was full. The writer now holds a lock, makes the file again within a second, and has the node log any failure. A node whose folder stays full still serves, as on a new host.
+
 **Tests.** `volumes_that_are_put_back_on_rebooted_hosts_refuse` on real nodes, and those of `storage`'s `counterfoil`. The tests of keepers now replace the host, or the counterfoil would answer for them. The simulator's hosts keep none, for the same reason.
 
 **Cost.** Two threads. After each batch the log takes a lock that is held for a copy of 16 bytes, and at most 200 times a second it wakes a thread. The host's disk gets at most ten syncs a second.
