@@ -8,6 +8,7 @@ How each bug showed, what caused it, the fix, its test and its cost. [The design
 - [A version went back after fast clocks were mended](a-version-that-went-back-with-the-clocks.md)
 - [Disks that the last release had founded began at this one's level](a-founding-by-the-last-release.md)
 - [A new directory could lie on one unnamed machine](a-directory-on-an-unnamed-machine.md), and why untrue hosts cannot be refused
+- [A simulated node followed a jump, since it had never logged a time](a-simulated-node-that-logged-no-time.md)
 - [Volumes that were put back on rebooted hosts served without confirmed writes](volumes-put-back-on-rebooted-hosts.md)
 - [A keeper that had been dead was excused, and it alone knew](a-keeper-that-was-excused.md)
 - [Three disks that were proved old healed from each other](old-disks-that-healed-each-other.md)

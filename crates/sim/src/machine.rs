@@ -66,6 +66,7 @@ pub(crate) struct Process {
     has_served: bool,
     /// Whether its agreed time has been right.
     pub(crate) was_on_time: bool,
+    pub(crate) has_logged_time: bool,
     /// Whether it may answer requests that their clients gave up while it was frozen.
     has_thawed: bool,
     last_appended: Lsn,
@@ -387,6 +388,7 @@ impl Cluster {
             started,
             has_served: false,
             was_on_time: false,
+            has_logged_time: false,
             has_thawed: false,
             last_appended,
             flush_at: Micros::MAX,
@@ -455,6 +457,7 @@ impl Cluster {
     fn flush(&mut self, id: NodeId) -> Result<(), Violation> {
         let now = self.take_inbox(id);
         self.report_busy(id);
+        self.log_first_time(id, now);
         let has = |harm| self.faults.has(id, harm);
         let room = match () {
             () if has(Harm::LowDisk) || has(Harm::FullDisk) => Room::Exhausted,

@@ -34,6 +34,15 @@ impl Cluster {
         }
     }
 
+    /// A server logs the time as soon as it has one. Only a jump of most clocks makes that matter.
+    pub(crate) fn log_first_time(&mut self, id: NodeId, now: Now) {
+        if self.may_jump_most_clocks()
+            && let Some(process) = self.process(id).filter(|it| !it.has_logged_time)
+        {
+            process.has_logged_time = process.node.log_time(now.instant);
+        }
+    }
+
     pub(crate) fn before_most_clocks_jump(&mut self) {
         self.nemesis.has_jumped_most_clocks = true;
         self.log_time();

@@ -113,6 +113,12 @@ impl Cluster {
         self.agenda.after(self.dice.within(0..=self.nemesis.gap), Event::NextFault);
     }
 
+    pub(crate) fn may_jump_most_clocks(&self) -> bool {
+        let is_drawn =
+            |(kind, weight): &(Kind, u64)| matches!(kind, Kind::ClockJump) && *weight > 0;
+        self.nemesis.is_active && self.plan.seed % 5 == 3 && self.nemesis.mix.iter().any(is_drawn)
+    }
+
     pub(crate) fn next_fault(&mut self) {
         if !self.nemesis.is_active {
             return;
@@ -454,7 +460,7 @@ impl Cluster {
             };
         let size_ms = self.dice.scale(100..=furthest);
         let jump = Harm::ClockJump(size_ms as i64 * self.dice.pick(&[1, -1]));
-        if size_ms <= REFUSED_JUMP_MS || self.plan.seed % 5 != 3 {
+        if size_ms <= REFUSED_JUMP_MS || !self.may_jump_most_clocks() {
             return jump.on(nodes);
         }
         self.before_most_clocks_jump();
