@@ -49,6 +49,7 @@ mod tests {
     fn nothing_is_to_be_noted_before_finalize() {
         let file = TopologyFile::grid([1, 3, 1], |_, _| 0, |_| Default::default());
         let mut catalog = Catalog::founding(Topology::new(file).unwrap());
+        catalog.level = Level::FOURTH;
         catalog.feeds.entry("local".into()).or_default().add_group("audit", 1);
         let number = catalog.begin_restore(7, &[("local", catalog.keyspaces["local"].clone())], 1);
         let number = number.unwrap();
