@@ -23,6 +23,12 @@ its decider has no partition, and may be given none (P161); it read over 3.25 Mi
 
 **Cost.** A view with an ID, as from any SDK, takes a third commit, and its values stay in its decider for the result time. It uses its ID up there.
 
+## A kept result, and the fate `retry`
+
+A tester found that in the fix. A view whose time ran out during the commit that kept it failed as if it had left nothing (P25), and its retry got values from before a later write.
+The call is now in doubt from when it sends its result, as a trade is from its decision. A coordinator with no room for the decider's answer had the same mistake, by reading.
+The test is `a_view_whose_result_may_be_kept_does_not_fail_as_if_it_had_left_nothing`.
+
 ## A view of busy partitions was refused for want of room
 
 Below `--min-free-mb`, a view that had to hold its partitions failed. A leader took its preparations for transactions whose reads are kept, which they have not been since level 3.

@@ -51,6 +51,9 @@ impl Keeping {
         errand: &mut Errand,
     ) -> Progress {
         use Rejection::{MadeByAnother, RequestIdExpired, RequestIdReused, Sealed};
+        if result.as_ref().is_err_and(|it| it.fate() != Fate::Unknown) {
+            errand.set_in_doubt(false);
+        }
         Progress::Done(match result {
             Ok(Answer::Written(first)) => Ok(first),
             Ok(other) => unreachable!("a write was answered with {other:?}"),
@@ -76,6 +79,7 @@ impl Keeping {
         let mut body = Body::of_trade(None, TradeStep::Decide(decision));
         body.set_sender(trade.sender);
         let part = TradePart { origin: NodeId::NOBODY, ..trade.parts[self.decider].clone() };
+        errand.set_in_doubt(true);
         errand.ask(Some(NO_PART), &part, Operation::Write { id: trade.id, body });
     }
 }

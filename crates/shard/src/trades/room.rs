@@ -9,6 +9,7 @@ use edgeward_schema::Failure;
 use edgeward_store::limits::MAX_TRADE_READ_BYTES;
 use edgeward_store::{ActionResult, Rejection};
 
+use super::errand::NO_PART;
 use crate::requests::Requests;
 
 /// The keys and values in `results`.
@@ -31,7 +32,7 @@ pub(super) fn take(
     }
     match requests.gather(key, bytes, view.settings().memory.trade_results()) {
         true => Ok(()),
-        false if part.is_some() => Err(Failure::Overloaded),
+        false if part.is_some_and(|it| usize::from(it) != NO_PART) => Err(Failure::Overloaded),
         // It may have committed, so it is as if the answer were lost.
         false => Err(Failure::TimedOut),
     }

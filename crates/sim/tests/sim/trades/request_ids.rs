@@ -75,6 +75,33 @@ fn the_retry_of_a_trade_that_only_reads_gets_the_first_result() -> Result<(), Vi
     Ok(())
 }
 
+/// The coordinator stands still past the call's time, while the decider keeps what it has been sent.
+#[test]
+fn a_view_whose_result_may_be_kept_does_not_fail_as_if_it_had_left_nothing() -> Result<(), Violation>
+{
+    let mut kept = 0;
+    for harm in [Harm::Pause, Harm::Lag(3000)] {
+        for lead_ms in (0..300).step_by(20) {
+            let mut market = Market::open()?;
+            let (ada, bob) = (market.ada.clone(), market.bob.clone());
+            let view =
+                market.cluster.draw_trade(COORDINATOR, &[&ada, &bob].map(|it| (it, get_gold())));
+            let call = market.cluster.begin_asking(None, COORDINATOR, &ada, view.clone());
+            market.cluster.wait(lead_ms)?;
+            market.cluster.inflict_for(harm.on(COORDINATOR), 6000);
+            market.cluster.wait(10_000)?;
+            let Some(Err(failure)) = market.cluster.answer_to(call).cloned() else { continue };
+            market.write(3, &bob, &Write::Transaction(add("gold", 1)))?.expect("it is calm");
+            if read_by(market.ask(view)) == ["100", "0"] {
+                assert_eq!(failure.fate(), Fate::Unknown, "{failure:?} after {lead_ms} ms");
+                kept += 1;
+            }
+        }
+    }
+    assert!(kept > 0);
+    Ok(())
+}
+
 #[test]
 fn such_results_leave_most_of_the_budget_to_writes_and_no_view_is_refused() -> Result<(), Violation>
 {
