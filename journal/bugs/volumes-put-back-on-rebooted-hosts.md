@@ -19,7 +19,8 @@ It is in `/var/tmp`, which every user can write and a reboot leaves. The files i
 
 A wrong guess: that a counterfoil can use the seal's test of run names. It misses the runs of an older release, and about 32 of those made a sound disk look old. Its test now allows for 100,000.
 
-A tester found two silent ways to lose it: the file was deleted while the node ran, or its folder was full. The writer now holds a lock, makes the file again within a second, and has the node log any failure. A node whose folder stays full still serves, as on a new host.
+A tester found two silent ways to lose it: the file was deleted while the node ran, or its folder was full. The writer now holds a lock, makes the file again within a second, and has the node log any failure. A node whose folder stays full still serves, as on a new host, which is an open bug.
+Refusing to start would let any user who fills `/var/tmp` stop every restart. Keeping the position in the length of a sparse file would need no block, and has not been tried.
 
 **Tests.** `volumes_that_are_put_back_on_rebooted_hosts_refuse` on real nodes, and those of `storage`'s `counterfoil`. The tests of keepers now replace the host, or the counterfoil would answer for them. The simulator's hosts keep none, for the same reason.
 

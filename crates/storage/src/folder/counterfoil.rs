@@ -320,6 +320,25 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "the lost batch goes unnoticed")]
+    fn open_bug_a_volume_is_behind_even_if_its_host_took_no_counterfoil() {
+        let site = Site::new();
+        let (data, host) = (site.path("data"), site.path("unwritable"));
+        let mut disk = folder::open(&data, 1, 0, 1, Options::default()).unwrap();
+        seal(&data, &mut disk.log, 0, CounterfoilFile::open(&data, &host).ok()).unwrap().unwrap();
+        site.copy("data", "snapshot");
+        let mut batch = Batch::after(disk.recovered.last);
+        batch.push(|out| out.push(1));
+        disk.log.append(batch).unwrap();
+        drop(disk);
+        forget_seal(&data).unwrap();
+        site.copy("snapshot", "data");
+        fs::create_dir(host).unwrap();
+        let found = site.run("unwritable", 0, || ());
+        assert_eq!(found, LastSeal::Behind, "the lost batch goes unnoticed");
+    }
+
+    #[test]
     fn a_damaged_one_says_nothing() {
         let sound = Counterfoil { run: 7 << 40, synced: Lsn(9), has_settled: true };
         let bytes = <[u8; BYTES]>::try_from(encode(sound)).unwrap();
