@@ -74,6 +74,8 @@ The first four ran on `70298cac`, and the others on `f63ba627`, with nine or ten
 | `upkeep` | 880800661 | Only a call that the audit already knew and that build did not, and the trial of a write with no ID above |
 | `failing-volumes`, with that scene mended | 137444198 | nothing |
 | `clocks` | 47970078 | nothing |
+| `upkeep` | 975006864 | nothing |
+| `damage` | 194905861 | nothing |
 
 `other-release` now starts `bf22d2d2`, which must exit and say why, on a node's disk and on an empty folder. Its peers need not refuse it, as they did `0579043e`.
 It may change `sealed` and `segment.new`, which is a known issue, and no other byte of a stopped node's disk.
