@@ -63,7 +63,7 @@ impl LargeAnswers {
     }
 }
 
-/// Takes the time for a result of up to `bytes` before its write is proposed, since nobody can refuse it afterwards.
+/// Takes the time for a result of about `bytes` before its write is proposed, since nobody can refuse it afterwards.
 /// A trade's parts may need more than a burst together, so its coordinator's room bounds those.
 #[inline]
 pub(super) fn admit_result(bytes: usize, body: &Body, env: &mut Env) -> Result<(), Failure> {

@@ -1,7 +1,7 @@
 //! Transactions that read large values, whose results every replica must remember.
 
 use bytes::Bytes;
-use edgeward_node::{Answer, Failure, Operation, Phase};
+use edgeward_node::{Address, Answer, Failure, Operation, Phase};
 use edgeward_sim::{Cluster, Harm, Plan, Violation};
 use edgeward_store::limits::MAX_STEPS;
 use edgeward_store::{Action, Body, Rejection, RequestId, Transaction, Write};
@@ -122,6 +122,32 @@ fn a_burst_is_given_no_more_results_than_take_a_short_turn() -> Result<(), Viola
     cluster.wait(2000)?;
     let total: Result<u64, _> = (0..8).map(|it| result_bytes(&mut cluster, it)).sum();
     assert!((16..=32).contains(&(total? / MIB)));
+    cluster.finish()
+}
+
+#[test]
+fn a_burst_of_saves_that_read_many_small_values_is_served_whole() -> Result<(), Violation> {
+    let mut cluster = with_large_values(1)?;
+    // The history knows only the plan's own partitions, and none of these writes.
+    let address = Address::new(cluster.address(0).keyspace().clone(), "saves".into());
+    let (first, mut calls) = (
+        transaction(&mut cluster, Action::Put { key: KEY, value: "v".into(), ttl_ms: None }),
+        Vec::new(),
+    );
+    cluster.ask_as(None, LEADER, &address, first)?.expect("the cluster is calm");
+    for _ in 0..48 {
+        let Operation::Write { id, .. } = cluster.draw_put(0) else { unreachable!("it is a put") };
+        let save =
+            Action::Put { key: "k01".into(), value: vec![b'.'; 20_000].into(), ttl_ms: None };
+        let gets = (0..50).map(|it| Action::Get { key: format!("item{it}").into() });
+        let actions = gets.chain([save]).collect();
+        let write = Write::Transaction(Transaction { conditions: vec![], actions });
+        let body = Body::encode(&write).expect("it is within the limits");
+        calls.push(cluster.begin_asking(None, LEADER, &address, Operation::Write { id, body }));
+    }
+    cluster.wait_until(|it| calls.iter().all(|call| it.answer_to(*call).is_some()))?;
+    let served = calls.iter().filter(|it| matches!(cluster.answer_to(**it), Some(Ok(_))));
+    assert_eq!(served.count(), calls.len());
     cluster.finish()
 }
 

@@ -189,11 +189,13 @@ impl Keys {
 
     /// The size of a key's value, or of all values if its leaf is not in memory.
     pub(crate) fn value_size_bound(&self, key: &[u8]) -> usize {
+        self.known_value_size(key).unwrap_or(self.size() as usize)
+    }
+
+    /// `None` if its leaf is not in memory.
+    pub(crate) fn known_value_size(&self, key: &[u8]) -> Option<usize> {
         let leaf = &self.branches[self.locate(key)].leaf;
-        match leaf.is_loaded() {
-            true => leaf.cached().get(key).map_or(0, |record| record.value.size()),
-            false => self.size() as usize,
-        }
+        leaf.is_loaded().then(|| leaf.cached().get(key).map_or(0, |record| record.value.size()))
     }
 
     #[inline]
