@@ -9,6 +9,8 @@
 **Fix.** The host's note says whether its time was agreed. The next run takes that time, and is then as a process that was paused. It may have missed a correction, as that could. So it first gives its peers 1.5 s,
 needs most of its zone's clocks within a minute of that time, and refrains if most zones or a later time reached deny it. It takes the counted time and not the clocks', so restarts add no steps up.
 
+A tester then lost a key to that minute. A node that was stopped while fast clocks were mended inherited a time 55 s ahead, and its mates took it. So the inherited time may now be behind the clocks by a minute, and ahead of them only by a second.
+
 **Not chosen.** To end a new time to live by the time reached. That jumps when a mate with a later disk returns, and one zone's clocks are no second witness.
 
 **Tests.** `a_zone_that_restarts_alone_keeps_the_time_that_its_hosts_have_counted`, and `a_zone_whose_processes_restart_alone_expires_new_keys_unasked` with real nodes.

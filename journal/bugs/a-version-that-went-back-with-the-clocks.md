@@ -10,6 +10,8 @@ If that player had been erased, the name's next owner was below the erasure's no
 **Fix.** A node that sees the agreed time go back, in its run or against its disk, records that in the catalog. Write-offs, new editions and drops take versions from a clock that goes on from there at half speed, until the agreed time has caught up.
 An erased image is also loaded at its note's version, so that no next owner is below it whatever the clocks did.
 
+A tester then mended the clocks by a reboot, before any disk had the fast time. So a step ahead is now logged at once, and a setback allows for the 20 s between two records.
+
 | also weighed | why not |
 |---|---|
 | Record each restore's version in the catalog | Every import would change the catalog, and would need the root. Nor does it bound the writes since |
@@ -20,4 +22,4 @@ An erased image is also loaded at its note's version, so that no next owner is b
 
 **Cost.** One change of the catalog, or a few, after the time goes back by over a second. It is an extra that older releases pass on, so it needs no level. A rewind that follows such a write-off doubts later moments, by as much as the clock is ahead.
 
-**What is left.** The clock keeps ahead of partitions that make under half a million versions a second. A setback that only `bf22d2d2` saw is not recorded.
+**What is left.** The clock keeps ahead of partitions that make under half a million versions a second. A reboot hides a setback that leaves the time past the last record, which matters to a write-off in the next 20 s. A setback that only `bf22d2d2` saw is not recorded.

@@ -321,6 +321,7 @@ fn a_zone_that_restarts_alone_keeps_the_time_that_its_hosts_have_counted() {
         (0, [RIGHT, DARK, DARK], Some(0)),
         (0, [wrong(MINUTE / 2), DARK, DARK], Some(0)),
         (0, [wrong(WEEK), DARK, DARK], None),
+        (MINUTE / 2, [RIGHT, DARK, DARK], None),
         (WEEK, [RIGHT, DARK, DARK], None),
         (WEEK, [[Some(WEEK), Some(0), Some(0)], DARK, DARK], None),
         (WEEK, [[Some(WEEK), None, None], DARK, DARK], None),

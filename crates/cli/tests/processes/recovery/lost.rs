@@ -264,6 +264,23 @@ async fn a_lost_zone_can_be_removed_and_then_serves_nothing_if_it_returns() {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_write_off_after_fast_clocks_were_mended_begins_above_their_versions() {
+    write_off_after_fast_clocks(|cluster| jump_to(cluster, 0)).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn so_it_does_if_a_reboot_of_every_host_mended_them() {
+    write_off_after_fast_clocks(|cluster| {
+        cluster.kill_all().unwrap();
+        cluster.nodes().iter().for_each(|node| cluster.power_off(*node).unwrap());
+        cluster.set_rules(&Rules::harmless()).unwrap();
+        cluster.start_and_wait();
+        jump_to(cluster, 0);
+        until_well(cluster);
+    })
+    .await;
+}
+
+async fn write_off_after_fast_clocks(mend: impl FnOnce(&TestCluster)) {
     let cluster = TestCluster::running(3, &["--no-follow"]);
     let (outside, inside) = (cluster.client().await, cluster.client_at("z2-s0").await);
     let ada = inside.partition("local", "ada");
@@ -273,7 +290,7 @@ async fn a_write_off_after_fast_clocks_were_mended_begins_above_their_versions()
     jump_to(&cluster, 57_000);
     cluster.run(&format!("restore {backup} --overwrite"));
     let seen = ada.get("gold").await.unwrap().item.unwrap().version;
-    jump_to(&cluster, 0);
+    mend(&cluster);
     cluster.zone("z2").into_iter().for_each(|node| cluster.kill(node).unwrap());
     cluster.run(&format!("lost restore z2 --from {backup} --confirm z2"));
     let gold = outside.partition("local", "ada").get("gold").await.unwrap().item.unwrap();

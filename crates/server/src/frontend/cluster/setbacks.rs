@@ -6,6 +6,7 @@ use edgeward_node::{Catalog, setback};
 
 use super::catalog::change_catalog_as_node;
 use crate::NodeHandle;
+use crate::handle::LOG_TIME_EVERY_MS;
 
 const LOOK_EVERY: Duration = Duration::from_secs(1);
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(10);
@@ -18,7 +19,7 @@ pub(crate) async fn note_setbacks(handle: NodeHandle) {
             && setback::is_unnoted(&handle.catalog(), handle.latest_ms(), handle.unix_ms())
     };
     let note = |catalog: &mut Catalog| {
-        setback::note(catalog, handle.latest_ms(), handle.unix_ms());
+        allow_for_setback(catalog, &handle, handle.unix_ms());
         Ok(())
     };
     loop {
@@ -35,11 +36,18 @@ pub(crate) async fn note_setbacks(handle: NodeHandle) {
     }
 }
 
+/// The latest time may be from a disk, and the time went on after that record.
+fn allow_for_setback(catalog: &mut Catalog, handle: &NodeHandle, now_ms: u64) {
+    if setback::is_unnoted(catalog, handle.latest_ms(), now_ms) {
+        setback::note(catalog, handle.latest_ms() + LOG_TIME_EVERY_MS, now_ms);
+    }
+}
+
 /// The clock of versions, allowing for a setback that only this node knows of so far.
 pub(super) fn version_clock_ms(handle: &NodeHandle) -> u64 {
     let (mut catalog, now_ms) = (handle.catalog(), handle.unix_ms());
     if setback::is_unnoted(&catalog, handle.latest_ms(), now_ms) {
-        setback::note(std::sync::Arc::make_mut(&mut catalog), handle.latest_ms(), now_ms);
+        allow_for_setback(std::sync::Arc::make_mut(&mut catalog), handle, now_ms);
     }
     setback::version_clock_ms(&catalog, now_ms)
 }
