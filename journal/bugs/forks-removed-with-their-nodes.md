@@ -31,3 +31,13 @@ The catalog now keeps each draining node's last word, from level 5 on. Memory in
 **What is left, and why.** A host dies, and an operator then vouches for its mates or restores a zone. In one history its disk has nothing that the partitions lack, and in the other it has, and would fork if it started.
 It has sent nothing since, so no node can tell them apart. To refuse in both is to ask for `--accept-loss` at the removal of every dead host, which is the usual repair, and the flag would soon be given unread.
 The operator's word has accepted that loss already, and `remove` deletes nothing on the host's disk.
+
+## A fork that was found while the root was down
+
+**This is open.** A tester showed it on real nodes, in two runs of two. We have made no attempt, and the proof above does not cover it.
+
+**How it showed.** A node returned with true copies after a wrong vouch, and `forks list` showed them. It stopped 7 s later, and the operator vouched again. `drain` and `remove` then called it safe, and exited with 0.
+
+**Cause.** Its return also showed that the vouched disks were old, so the root stopped serving. The node could not put its word in the catalog, which is all that a drain reads of a silent node.
+
+**What to try.** Have its peers keep that word, from its heartbeat or its status, and record it once the root serves.
