@@ -7,7 +7,7 @@
 **Cause.** Such a trade, a *view*, ignored its ID.
 
 **Fix.** [`trades/keeping`](../../crates/shard/src/trades/keeping.rs): a view that came with an ID is read as before, and then sends its result to its decider, as a decision with no part and no holders.
-It answers with what the decider returns, which is the first result. `bf22d2d2` applies that entry alike, so it needs no new level.
+It answers with what the decider returns, which is the first result. It needs level 5. At first it did not, and a tester filled a decider's whole budget through a leader of `bf22d2d2`, which has no cap for views.
 
 | option | verdict |
 |---|---|
@@ -22,11 +22,13 @@ its decider has no partition, and may be given none (P161); it read over 3.25 Mi
 **Tests.** `trades::request_ids`. The story `views_of_busy_partitions_leave_no_values_among_the_results` now sends no ID.
 
 **Cost.** A view with an ID, as from any SDK, takes a third commit, and its values stay in its decider for the result time. It uses its ID up there.
+So a deleted decider does not retire while views keep coming, as with transactions that only read it. That is an open bug.
 
 ## A kept result, and the fate `retry`
 
 A tester found that in the fix. A view whose time ran out during the commit that kept it failed as if it had left nothing (P25), and its retry got values from before a later write.
 The call is now in doubt from when it sends its result, as a trade is from its decision. A coordinator with no room for the decider's answer had the same mistake, by reading.
+The simulator's checker had been loosened with the fix, to judge any view with an ID from its first attempt. It now goes only by attempts that were not told that they had left nothing.
 The test is `a_view_whose_result_may_be_kept_does_not_fail_as_if_it_had_left_nothing`.
 
 ## A view of busy partitions was refused for want of room

@@ -66,6 +66,11 @@ impl Level {
         self >= Self::FIFTH
     }
 
+    /// Whether a trade that only reads has its result kept. An earlier leader would let those fill the budget for results.
+    pub fn keeps_views(self) -> bool {
+        self >= Self::FIFTH
+    }
+
     /// Whether a snapshot's head may be sent in slices.
     pub fn slices_heads(self) -> bool {
         self >= Self::FIFTH

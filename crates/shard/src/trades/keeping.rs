@@ -6,7 +6,7 @@
 use edgeward_schema::trade;
 use edgeward_schema::{Answer, Failure, Fate, Operation, Trade, TradePart};
 use edgeward_store::limits::{MAX_HELD_READ_BYTES, MAX_REMEMBERED_READ_BYTES};
-use edgeward_store::{Body, Decision, Level, Prepared, Rejection, TradeStep, Verdict, Written};
+use edgeward_store::{Body, Decision, Prepared, Rejection, TradeStep, Verdict, Written};
 use edgeward_topology::NodeId;
 
 use super::errand::{Errand, NO_PART, Progress};
@@ -25,7 +25,7 @@ impl Keeping {
     pub(super) fn begin(trade: &Trade, own: Written, errand: &mut Errand) -> Result<Self, Written> {
         let catalog = errand.view().catalog();
         let (decider, objection) = trade::keeper(trade, catalog);
-        if !trade.has_own_id || objection.is_some() || catalog.level < Level::FOURTH {
+        if !trade.has_own_id || objection.is_some() || !catalog.level.keeps_views() {
             return Err(own);
         }
         let verdict = match own.failed_condition {

@@ -55,6 +55,8 @@ struct Deal {
     first_asked: (Moment, Micros),
     /// How many of its attempts have not been refused.
     doubts: u32,
+    /// When each attempt was asked that has not been told that it left nothing.
+    unrefused: BTreeMap<Ticket, Moment>,
     /// The level at which it was decided, if it has applied.
     applied: Option<Level>,
     /// Whether a caller has been told that it never will.
@@ -105,10 +107,13 @@ impl Trades {
             parts: parts.collect(),
             first_asked,
             doubts: 0,
+            unrefused: BTreeMap::new(),
             applied: None,
             is_denied: false,
         };
-        self.deals.entry(key_of(trade)).or_insert_with(new).doubts += 1;
+        let deal = self.deals.entry(key_of(trade)).or_insert_with(new);
+        deal.doubts += 1;
+        deal.unrefused.insert(ticket, self.now);
         self.asked_at.insert(ticket, self.now);
     }
 
@@ -345,9 +350,11 @@ impl Trades {
     ) -> Result<(), Violation> {
         let key = key_of(trade);
         let (asked_at, deal) = (self.asked_at.remove(&ticket), &self.deals[&key]);
-        // A view with no ID leaves no result, so each attempt reads anew.
+        // A view reads anew, unless it gets the result of an attempt that may have had its own kept.
         let is_view = trade.only_reads();
-        let since = asked_at.filter(|_| is_view && !trade.has_own_id).unwrap_or(deal.first_asked.0);
+        let kept_since = deal.unrefused.values().copied().filter(|_| trade.has_own_id);
+        let since =
+            kept_since.chain(asked_at).min().filter(|_| is_view).unwrap_or(deal.first_asked.0);
         let was_ever = |test: &dyn Fn(Verdict) -> bool| self.verdicts(deal, since).any(test);
         let (is_right, is_denial) = match result {
             Ok(Answer::Written(it)) if let Some(failed) = it.failed_condition => {
@@ -367,7 +374,10 @@ impl Trades {
         };
         let deal = self.deals.get_mut(&key).expect("it was asked for");
         deal.is_denied |= is_denial;
-        deal.doubts -= u32::from(result.as_ref().is_err_and(|it| it.fate() != Fate::Unknown));
+        if result.as_ref().is_err_and(|it| it.fate() != Fate::Unknown) {
+            deal.doubts -= 1;
+            deal.unrefused.remove(&ticket);
+        }
         if is_right && (deal.applied.is_none() || !deal.is_denied && deal.doubts > 0) {
             return Ok(());
         }

@@ -136,3 +136,30 @@ fn open_bug_the_retry_of_a_view_whose_decider_has_no_partition_reads_afresh() {
     market.ask(payment).unwrap().unwrap();
     assert_eq!(read_by(market.ask(view)), first, "the retry has read afresh");
 }
+
+#[test]
+fn a_view_leaves_no_result_below_level_5() -> Result<(), Violation> {
+    let mut plan = calm();
+    plan.settings.limits.level = Level::FOURTH;
+    let mut market = Market::open_in([0, 1], plan)?;
+    let parts = [(&market.ada, get_gold()), (&market.bob, get_gold())];
+    let (view, payment) = (market.cluster.draw_trade(COORDINATOR, &parts), market.payment(1));
+    assert_eq!(read_by(market.ask(view.clone())), ["100", "0"]);
+    market.ask(payment)?.expect("it is calm");
+    assert_eq!(read_by(market.ask(view)), ["99", "1"]);
+    Ok(())
+}
+
+#[test]
+#[should_panic(expected = "it has not retired")]
+fn open_bug_a_deleted_partition_retires_although_views_name_it_as_their_decider() {
+    let mut market = Market::open().unwrap();
+    let (ada, bob) = (market.ada.clone(), market.bob.clone());
+    market.write(0, &ada, &Write::DeletePartition).unwrap().unwrap();
+    for _ in 0..12 {
+        let view = market.cluster.draw_trade(COORDINATOR, &[&ada, &bob].map(|it| (it, get_gold())));
+        market.ask(view).unwrap().unwrap();
+        market.cluster.wait(RESULT_TTL_MS / 4).unwrap();
+    }
+    assert!(market.is_absent(&ada).unwrap(), "it has not retired");
+}
