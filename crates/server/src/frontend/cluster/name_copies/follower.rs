@@ -11,7 +11,7 @@ use edgeward_node::{
 use edgeward_store::{Changes, Edit, Item, Rejection, Version};
 use edgeward_topology::NodeId;
 use tokio::sync::Semaphore;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use super::super::directory_reader::DirectoryReader;
 use super::file::{Draft, Folder};
@@ -26,6 +26,9 @@ const LONGEST_PAUSE: Duration = Duration::from_secs(4);
 const NAMES_PER_SCAN: u32 = 256;
 /// A watch would keep a registry from retiring for minutes, and so hold up the drop of its edition.
 const REGISTRY_KEEPS_MS: u32 = 15_000;
+/// A registry that has not changed for so long is asked to keep nothing, and is scanned again at its next change.
+/// Each renewal is a write, and a node whose log never rests saves and purges late.
+const QUIET_AFTER: Duration = Duration::from_secs(10);
 /// A copy is written afresh once it has doubled, and grown by this.
 const SLACK_BYTES: usize = 1 << 20;
 
@@ -56,7 +59,7 @@ impl Follower {
     /// A whole copy, and a version from before it.
     async fn scan(&self) -> Option<(Draft, Version)> {
         self.has_room().then_some(())?;
-        let version = match self.ask(None).await.ok()? {
+        let version = match self.ask(None, REGISTRY_KEEPS_MS).await.ok()? {
             Answer::ExportedChanges(it) => it.version,
             Answer::Changes(it) => it.through,
             other => unreachable!("a question for changes gave {other:?}"),
@@ -76,31 +79,37 @@ impl Follower {
     /// Ends when the copy must be written afresh.
     async fn follow(&self, mut copy: Draft, mut after: Version) -> Option<()> {
         let (most_bytes, mut pause) = (2 * copy.bytes + SLACK_BYTES, PAUSE);
+        let mut changed_at = Instant::now();
         while copy.bytes < most_bytes && self.has_room() {
-            let (Changes { changes, through }, has_more) = match self.ask(Some(after)).await {
-                Ok(Answer::Changes(it)) => (it, false),
-                Ok(Answer::ExportedChanges(it)) if it.after == after => {
-                    let has_more = it.changes.through < it.version;
-                    (it.changes, has_more)
-                }
-                Ok(_) | Err(Failure::Rejected(Rejection::ChangesGone { .. })) => break,
-                Err(_) => {
-                    sleep(pause).await;
-                    pause = LONGEST_PAUSE.min(2 * pause);
-                    continue;
-                }
-            };
+            let keep_ms = if changed_at.elapsed() < QUIET_AFTER { REGISTRY_KEEPS_MS } else { 0 };
+            let (Changes { changes, through }, has_more) =
+                match self.ask(Some(after), keep_ms).await {
+                    Ok(Answer::Changes(it)) => (it, false),
+                    Ok(Answer::ExportedChanges(it)) if it.after == after => {
+                        let has_more = it.changes.through < it.version;
+                        (it.changes, has_more)
+                    }
+                    Ok(_) | Err(Failure::Rejected(Rejection::ChangesGone { .. })) => break,
+                    Err(_) => {
+                        sleep(pause).await;
+                        pause = LONGEST_PAUSE.min(2 * pause);
+                        continue;
+                    }
+                };
             let edits = changes.into_iter().flat_map(|it| it.edits);
             self.warn(copy.append(&Vec::from_iter(edits.filter_map(edited))).await)?;
+            if through != after {
+                changed_at = Instant::now();
+            }
             (after, pause) = (through, PAUSE);
             sleep(if has_more { Duration::ZERO } else { PAUSE }).await;
         }
         None
     }
 
-    /// For the changes after a version, or else for the present version. Later ones are then kept for a while.
-    async fn ask(&self, after: Option<Version>) -> Result<Answer, Failure> {
-        let (prefix, keep_ms) = (Bytes::new(), REGISTRY_KEEPS_MS);
+    /// For the changes after a version, or else for the present version. A registry then keeps later ones for `keep_ms`.
+    async fn ask(&self, after: Option<Version>, keep_ms: u32) -> Result<Answer, Failure> {
+        let prefix = Bytes::new();
         let operation = match is_registry(self.list.name()) {
             true => {
                 Operation::ExportChanges { after: after.unwrap_or(Version(0)), prefix, keep_ms }
