@@ -46,3 +46,8 @@ A named zone that has no quorum fails the command if its partitions can leave it
 **Tests.** `no_consumer_ends_as_idle_for_a_time_in_which_a_zone_was_away`, `a_consumer_waits_for_a_dead_leaders_successor`, and the named zone in `with_no_zone_named_a_dead_one_counts…`.
 
 **Cost.** One more question to each node. Beside a silent node, or another consumer that holds a batch, the command ends 12 s later.
+
+## What is left
+
+The next tester found that a node which answers but leads nothing counts as idle. Just after a zone's restart, an idle time of 200 ms left most partitions unread in 4 runs of 4, and one of 1 s in none of 5. With the zone's inner links cut, 1 s did so in 2 of 2.
+It has had no attempt. A feed's answer says in `covers` whether the node knows of a partition with no leader. A worker's would have to say so too.
