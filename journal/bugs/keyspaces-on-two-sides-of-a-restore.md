@@ -14,6 +14,8 @@
 
 It also caused two losses, which a second tester found. A dropped keyspace was still left out if its trail had no file or note after the moment, so the catalog now says when it was dropped.
 And one that had been dropped unrecorded and created again came back empty, since any edition that was gone counted as read. That now takes the recorder's group. The test of both is `one_that_was_dropped_unrecorded…`.
+A third tester found that the time of the drop came from a node's own catalog, so a rewind just after the drop still left the keyspace out, in 3 runs of 10. It now comes from the root's, and that script showed it in none of 10.
+That costs a rewind one more read. The test above rewinds just after a drop, but nothing in it holds a node's catalog back.
 
 **Also weighed.** The time of the publication would be the natural moment to switch. The catalog keeps it only for the present edition, and another cluster has none. The trail has the seals, and no client can tell the two apart.
 

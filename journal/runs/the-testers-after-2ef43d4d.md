@@ -5,7 +5,7 @@ Seven testers who had written none of the code tried it on real nodes, on a crow
 ## The cases of the bugs
 
 Each of the 132 scripts that show a bug of `bf22d2d2` ran once, on an optimised build of `c97e1cea`. 126 pass, against 117, and none shows its bug.
-Six cannot set up. Five lack `cluster accept-time`, as before. The sixth is new: the true copy that old disks outvote.
+Six cannot set up. Five lack `cluster accept-time`, as before. The sixth is new: the old disks that outvote a true copy are now found by their counterfoils, so their vouch needs `--accept-loss`. A copy with that flag passes, which nobody else has read.
 
 ## The finds
 
@@ -13,7 +13,7 @@ Six cannot set up. Five lack `cluster accept-time`, as before. The sixth is new:
 |---|---|
 | [One state was installed as another](../bugs/one-state-installed-as-another.md), and a confirmed write was lost. An earlier fix caused it | Mended |
 | [A match was born without its feed](../bugs/a-match-born-without-its-feed.md) | Mended, but for one form by reading |
-| [Rewinds cut a trade, left keyspaces out, or refused ordinary use](../bugs/keyspaces-on-two-sides-of-a-restore.md), in eight forms and then two more | Mended, but for an empty match before `finalize` |
+| [Rewinds cut a trade, left keyspaces out, or refused ordinary use](../bugs/keyspaces-on-two-sides-of-a-restore.md), in eight forms and then three more | Mended, but for an empty match before `finalize` |
 | [Versions went back with the clocks](../bugs/a-version-that-went-back-with-the-clocks.md), in two forms | Mended, but for one form by reading |
 | [An erased value reached a newer token](../bugs/an-answer-dated-when-it-was-taken.md) | Mended |
 | [Feeds were not told of what ended with a zone](../bugs/matches-that-end-untold.md) | Mended in part |
@@ -54,7 +54,11 @@ The fixes themselves caused these:
 | `views_of_busy_partitions…` sends no ID, as SDKs do | **Looser, and still so** |
 | Seven cases on real nodes were deleted as their bugs were mended | Stories or process tests stand for them |
 | The copies of the old cases | Five no longer show all that their originals did |
+| The story of drained keepers expects only the writers' disks to be old | **Looser in that variant** |
 | The rest | As strict, or stricter |
+
+A tester checked the fault model's limits by reading. Those of disks that go back, resumes, cuts, half a trade, giving a zone up and the order of versions hold.
+That a fork goes if the other history began with no operator's word is a cost, and has no proof. Nor has the retry of a transaction that only reads.
 
 Several new tests were not seen to fail without their fixes, and two pass without them or may: those of a false fork after a write-off, and of a successor that dies.
 Several safety rules changed with no run of a model: a stranger that has died, a failing disk that is given up, and the order of writes and trades.

@@ -129,11 +129,16 @@ impl Admin {
 
     /// What tells the cluster from any other of the same name. It needs admin access to `keyspace`.
     pub async fn cluster_id(&self, keyspace: &str) -> Result<String, Error> {
-        Ok(self.identify(keyspace).await?.id)
+        Ok(self.identify(keyspace, false).await?.id)
     }
 
-    pub(crate) async fn identify(&self, keyspace: &str) -> Result<IdentifyClusterResponse, Error> {
-        let request = IdentifyClusterRequest { keyspace: keyspace.into() };
+    /// Only the `newest` answer has every drop, and that needs the root partition.
+    pub(crate) async fn identify(
+        &self,
+        keyspace: &str,
+        newest: bool,
+    ) -> Result<IdentifyClusterResponse, Error> {
+        let request = IdentifyClusterRequest { keyspace: keyspace.into(), newest };
         self.call(async |mut it| it.identify_cluster(request.clone()).await).await
     }
 

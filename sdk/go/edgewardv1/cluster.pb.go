@@ -3687,7 +3687,9 @@ func (x *Member) GetZone() string {
 type IdentifyClusterRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Any keyspace to which the caller has admin access.
-	Keyspace      string `protobuf:"bytes,1,opt,name=keyspace,proto3" json:"keyspace,omitempty"`
+	Keyspace string `protobuf:"bytes,1,opt,name=keyspace,proto3" json:"keyspace,omitempty"`
+	// Asks the root partition for the drops, since this node may not have heard of the last.
+	Newest        bool `protobuf:"varint,2,opt,name=newest,proto3" json:"newest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3727,6 +3729,13 @@ func (x *IdentifyClusterRequest) GetKeyspace() string {
 		return x.Keyspace
 	}
 	return ""
+}
+
+func (x *IdentifyClusterRequest) GetNewest() bool {
+	if x != nil {
+		return x.Newest
+	}
+	return false
 }
 
 // The cluster's ID, which never changes.
@@ -8269,9 +8278,10 @@ const file_edgeward_v1_cluster_proto_rawDesc = "" +
 	"\x06Member\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\rR\vincarnation\x12\x12\n" +
-	"\x04zone\x18\x03 \x01(\tR\x04zone\"4\n" +
+	"\x04zone\x18\x03 \x01(\tR\x04zone\"L\n" +
 	"\x16IdentifyClusterRequest\x12\x1a\n" +
-	"\bkeyspace\x18\x01 \x01(\tR\bkeyspace\"\xbb\x01\n" +
+	"\bkeyspace\x18\x01 \x01(\tR\bkeyspace\x12\x16\n" +
+	"\x06newest\x18\x02 \x01(\bR\x06newest\"\xbb\x01\n" +
 	"\x17IdentifyClusterResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12R\n" +
 	"\n" +

@@ -213,5 +213,5 @@ async fn identify(
         bail!("the token may read no keyspace");
     };
     admin.now(&keyspace.name).await?;
-    Ok(admin.identify(&keyspace.name).await?)
+    Ok(admin.identify(&keyspace.name, true).await?)
 }

@@ -66,7 +66,13 @@ impl Recovery {
             }
         };
         let may_read = |name| self.caller.check_keyspace(Access::Read, Some(name)).is_ok();
-        let dropped = self.catalog.dropped_ms().filter(|it| may_read(it.0));
+        let catalog = match request.newest {
+            true => {
+                newest_catalog(&self.caller.handle, Instant::now() + self.timeout).await?.0.into()
+            }
+            false => self.catalog.clone(),
+        };
+        let dropped = catalog.dropped_ms().filter(|it| may_read(it.0));
         let dropped_ms = dropped.map(|(name, at_ms)| (name.to_owned(), at_ms)).collect();
         Ok(api::IdentifyClusterResponse { id: String::from_utf8_lossy(&id).into(), dropped_ms })
     }
