@@ -17,6 +17,7 @@ How each bug showed, what caused it, the fix, its test and its cost. [The design
 - [Five true vouches forked every replica of a returning host](forks-after-true-words.md)
 - [`can-stop` misjudged the heirs of sole copies](heirs-that-were-misjudged.md)
 - [A node that was down during a restore dropped the only copy](a-copy-dropped-by-a-node-that-was-down.md)
+- [One node of a returning zone did not find its fork](a-fork-that-one-node-did-not-find.md), which is open
 - [A kill made a false fork for good](a-fork-that-a-kill-made.md)
 - [After a drop, no fork could be saved](forks-that-a-drop-stranded.md)
 - [`drain` and `remove` gave away forks](forks-removed-with-their-nodes.md)
