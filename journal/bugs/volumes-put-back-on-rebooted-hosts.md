@@ -19,12 +19,29 @@ It is in `/var/tmp`, which every user can write and a reboot leaves. The files i
 
 A wrong guess: that a counterfoil can use the seal's test of run names. It misses the runs of an older release, and about 32 of those made a sound disk look old. Its test now allows for 100,000.
 
-A tester found two silent ways to lose it: the file was deleted while the node ran, or its folder was full. The writer now holds a lock, makes the file again within a second, and has the node log any failure. A node whose folder stays full still serves, as on a new host, which is an open bug.
-Refusing to start would let any user who fills `/var/tmp` stop every restart. Keeping the position in the length of a sparse file would need no block, and has not been tried.
+A tester found two silent ways to lose it: the file was deleted while the node ran, or its folder was full. The writer now holds a lock, makes the file again within a second, and tells the node of any failure. [A failure now stops it](#a-host-that-took-no-counterfoil).
 
 **Tests.** `volumes_that_are_put_back_on_rebooted_hosts_refuse` on real nodes, and those of `storage`'s `counterfoil`. The tests of keepers now replace the host, or the counterfoil would answer for them. The simulator's hosts keep none, for the same reason.
 
 **Cost.** Two threads. After each batch the log takes a lock that is held for a copy of 16 bytes, and at most 200 times a second it wakes a thread. The host's disk gets at most ten syncs a second.
+
+## A host that took no counterfoil
+
+**How it showed.** The tester filled the folder before the first start. Every node logged that and served, and six partitions of six lost a write. A failed sync was not even logged, nor was a `/var/tmp` that `PrivateTmp` empties.
+
+**Fix.** From level 5, no turn of a node ends without a counterfoil: it exits, and names the flag. A start writes and syncs the file's block, and refuses a private `/var/tmp` of systemd.
+The last release's deployments have no folder for it, so below level 5 the node still serves. It then says that it speaks only level 4, and `finalize` refuses with the reason.
+
+| also weighed | why not |
+|---|---|
+| Refuse at every level | The first node of a rolling upgrade would not start in the old containers |
+| Fall back on the secrets' folder | That moves with the node, and the counterfoil also says that the volume has settled on this host |
+| Keep the position in a sparse file's length | It mends only a lack of blocks, and makes each write a change of metadata |
+
+**Tests.** `a_node_runs_only_while_it_keeps_a_counterfoil` and `nodes_with_no_counterfoil_serve_in_an_upgrade_and_hold_up_its_end`. They replace the expected failure, which asked storage for a verdict with no record.
+
+**Cost.** One sync of the host's disk at each start. A host whose own disk fails loses its node, and so does a full one that copies on write. Whoever fills `/var/tmp` can stop a first start, but no restart on ext4 or XFS.
+A host's disk that only stalls stops nothing, so its counterfoil lags for that long.
 
 ## What is left
 

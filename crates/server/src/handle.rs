@@ -94,6 +94,7 @@ pub(crate) struct Shared {
     pub(crate) ready: AtomicBool,
     /// Whether it turns requests away all the same, as it does once its reserve has run out.
     pub(crate) has_stepped_aside: AtomicBool,
+    pub(crate) lacks_counterfoil: AtomicBool,
     pub(crate) slow: AtomicBool,
     /// An operator's word for the disk, which the present run has yet to judge.
     word: Mutex<Option<Word>>,
@@ -151,6 +152,7 @@ impl NodeHandle {
             cut_off_changes: watch::Sender::new(()),
             ready: AtomicBool::new(false),
             has_stepped_aside: AtomicBool::new(false),
+            lacks_counterfoil: AtomicBool::new(false),
             slow: AtomicBool::new(false),
             word: Mutex::default(),
             accepted_offset_ms: AtomicI64::new(NOT_AGREED),
@@ -389,6 +391,11 @@ impl NodeHandle {
     /// The agreed time, or else one that has surely come. Only this may end anything.
     pub(crate) fn surely_past_ms(&self) -> u64 {
         self.shared.surely_past_ms()
+    }
+
+    /// Whether the node would stop at level 5, as its host takes no counterfoil.
+    pub(crate) fn lacks_counterfoil(&self) -> bool {
+        self.shared.lacks_counterfoil.load(Relaxed)
     }
 
     /// How far that has ever come in this process. It is ahead of the agreed time once that has gone back.

@@ -3,12 +3,13 @@
 use std::collections::BTreeSet;
 use std::fs;
 use std::os::unix::fs::FileExt;
+use std::path::PathBuf;
 
 use edgeward_topology::NodeId;
 
-use crate::clients::{run, shell, until_well};
+use crate::clients::{check, run, shell, until_well};
 use crate::faults::{put_back_under_seal, snapshot_together};
-use crate::support::{TestCluster, until};
+use crate::support::{PATIENCE, TestCluster, grid, until};
 
 const RESTARTED: NodeId = NodeId(1);
 const DEAD: NodeId = NodeId(2);
@@ -80,6 +81,55 @@ fn volumes_that_are_put_back_on_rebooted_hosts_refuse() {
     cluster.start_all().unwrap();
     cluster.nodes().iter().for_each(|it| cluster.until_metric(*it, "disk_old", |it| it == 1.0));
     assert!(!shell(&cluster, "edgeward get local/ada gold --timeout 3s").status.success());
+}
+
+/// Returns the folder for its counterfoil, which may not exist.
+fn start_with_own_folder(cluster: &TestCluster, node: NodeId, level: &str) -> PathBuf {
+    let folder = cluster.folder().join("host");
+    let args = ["--host-data", folder.to_str().unwrap(), "--pretend-level", level];
+    cluster.start_with(node, &args).unwrap();
+    folder
+}
+
+fn until_stopped_for_lack_of_counterfoil(cluster: &TestCluster) {
+    until("it to exit", || cluster.exits().iter().any(|(_, status)| status.code() == Some(1)));
+    cluster.until_logged(RESTARTED, "no counterfoil can be kept");
+    cluster.kill(RESTARTED).unwrap();
+}
+
+#[test]
+fn a_node_runs_only_while_it_keeps_a_counterfoil() {
+    let cluster = TestCluster::running(1, &[]);
+    until_whole(&cluster);
+    cluster.kill(RESTARTED).unwrap();
+    let folder = start_with_own_folder(&cluster, RESTARTED, "5");
+    until_stopped_for_lack_of_counterfoil(&cluster);
+
+    fs::create_dir(&folder).unwrap();
+    start_with_own_folder(&cluster, RESTARTED, "5");
+    until_well(&cluster);
+    let gone = cluster.folder().join("gone");
+    fs::rename(&folder, &gone).and_then(|()| fs::remove_dir_all(&gone)).unwrap();
+    until_stopped_for_lack_of_counterfoil(&cluster);
+    until_serving(&cluster);
+}
+
+#[test]
+fn nodes_with_no_counterfoil_serve_in_an_upgrade_and_hold_up_its_end() {
+    let cluster = TestCluster::create(grid(1), &[]);
+    let restart_all = |level| {
+        cluster.kill_all().unwrap();
+        cluster.nodes().iter().for_each(|it| _ = start_with_own_folder(&cluster, *it, level));
+        cluster.wait_ready(PATIENCE).unwrap();
+        until_whole(&cluster);
+    };
+    restart_all("4");
+    restart_all("5");
+    check(&cluster, &[("cluster finalize", 1, "with no counterfoil (see --host-data)")]);
+    fs::create_dir(cluster.folder().join("host")).unwrap();
+    restart_all("5");
+    check(&cluster, &[("cluster finalize", 0, "now at level 5")]);
+    until_serving(&cluster);
 }
 
 /// A file stands for the hypervisor's device.

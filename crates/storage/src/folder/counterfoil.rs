@@ -5,6 +5,8 @@
 use std::fs::File;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::{RecvTimeoutError, SyncSender, sync_channel};
 use std::sync::{Arc, Mutex, MutexGuard, Weak};
 use std::thread;
@@ -29,6 +31,8 @@ const LOOK_EVERY: Duration = Duration::from_secs(1);
 pub struct CounterfoilFile {
     found: Option<Counterfoil>,
     shared: Arc<Mutex<Shared>>,
+    /// Whether `shared` has a failure. It is read in every turn.
+    has_failed: Arc<AtomicBool>,
     writer: SyncSender<()>,
 }
 
@@ -36,8 +40,20 @@ pub struct CounterfoilFile {
 struct Shared {
     file: Arc<File>,
     latest: Option<Counterfoil>,
-    failure: Option<Error>,
+    /// Of the last write, and of the last sync.
+    failures: [Option<Error>; 2],
+    has_failed: Arc<AtomicBool>,
 }
+
+impl Shared {
+    fn note_failure(&mut self, of: usize, failure: Option<Error>) {
+        self.failures[of] = failure;
+        self.has_failed.store(self.failures.iter().any(Option::is_some), Relaxed);
+    }
+}
+
+const OF_WRITE: usize = 0;
+const OF_SYNC: usize = 1;
 
 /// What the thread that writes has to itself.
 struct Writer {
@@ -48,18 +64,28 @@ struct Writer {
 }
 
 impl CounterfoilFile {
-    /// For the disk in `folder`, in a folder of the `host` that is not put back with it.
+    /// For the disk in `folder`, in a folder of the `host` that is not put back with it. It fails unless the file can be written now.
     pub fn open(folder: &Path, host: &Path) -> Result<Self, Error> {
         let path = host.join(name_for(PREFIX, folder)?);
+        if std::fs::read_to_string("/proc/self/mountinfo").is_ok_and(|it| is_private(host, &it)) {
+            return Err(Error::Io(format!("PrivateTmp empties {} at each stop", host.display())));
+        }
         let file = open_held(&path)?;
+        // This takes the block, and leaves the last run's counterfoil as it is.
+        let tried = file.write_all_at(&[0], BYTES as u64).and_then(|()| file.sync_data());
+        tried.map_err(failed("write", &path))?;
         let mut bytes = [0; BYTES];
         let found = file.read_exact_at(&mut bytes, 0).ok().and_then(|()| decode(&bytes));
-        let shared = Arc::new(Mutex::new(Shared { file, latest: None, failure: None }));
+        let has_failed = Arc::new(AtomicBool::new(false));
+        let shared =
+            Shared { file, latest: None, failures: [None, None], has_failed: has_failed.clone() };
+        let shared = Arc::new(Mutex::new(shared));
 
         let (synced, host, mut named) = (shared.clone(), PathBuf::from(host), Weak::new());
         let syncer = repeat("foil-sync", (SYNC_EVERY, Duration::MAX), move || {
             let file = lock(&synced).file.clone();
-            file.sync_data().ok();
+            let failure = file.sync_data().map_err(failed("sync a file in", &host)).err();
+            lock(&synced).note_failure(OF_SYNC, failure);
             if !std::mem::replace(&mut named, Arc::downgrade(&file)).ptr_eq(&named) {
                 sync_path(&host).ok();
                 sweep(&host, PREFIX, ALWAYS_KEPT);
@@ -72,9 +98,9 @@ impl CounterfoilFile {
             if wrote == Ok(true) {
                 syncer.try_send(()).ok();
             }
-            lock(&writer.shared).failure = wrote.err();
+            lock(&writer.shared).note_failure(OF_WRITE, wrote.err());
         });
-        Ok(Self { found, shared, writer: writer.map_err(failed("follow", &path))? })
+        Ok(Self { found, shared, has_failed, writer: writer.map_err(failed("follow", &path))? })
     }
 }
 
@@ -97,7 +123,8 @@ impl HostDisk for CounterfoilFile {
     }
 
     fn failure(&self) -> Option<Error> {
-        lock(&self.shared).failure.clone()
+        let first = || lock(&self.shared).failures.iter().flatten().next().cloned();
+        self.has_failed.load(Relaxed).then(first)?
     }
 }
 
@@ -115,6 +142,13 @@ impl Writer {
         self.written = latest;
         Ok(true)
     }
+}
+
+/// Whether systemd has mounted a folder of the service's own over `host`.
+fn is_private(host: &Path, mounts: &str) -> bool {
+    let roots_and_points = mounts.lines().map(|it| (it.split(' ').nth(3), it.split(' ').nth(4)));
+    let top = roots_and_points.rev().find(|it| it.1.is_some_and(|point| host == Path::new(point)));
+    top.and_then(|it| it.0).is_some_and(|root| root.contains("/systemd-private-"))
 }
 
 /// Programs that clean temporary folders leave a locked file alone.
@@ -300,7 +334,7 @@ mod tests {
         let path = host.join(name_for(PREFIX, &data).unwrap());
         let noted = Counterfoil { run: 7 << 40, synced: Lsn(9), has_settled: false };
         let until_it_has = |it| {
-            while fs::read(&path).ok() != Some(encode(it)) {
+            while !fs::read(&path).is_ok_and(|bytes| bytes.starts_with(&encode(it))) {
                 thread::sleep(WRITE_EVERY);
             }
         };
@@ -320,22 +354,13 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "the lost batch goes unnoticed")]
-    fn open_bug_a_volume_is_behind_even_if_its_host_took_no_counterfoil() {
-        let site = Site::new();
-        let (data, host) = (site.path("data"), site.path("unwritable"));
-        let mut disk = folder::open(&data, 1, 0, 1, Options::default()).unwrap();
-        seal(&data, &mut disk.log, 0, CounterfoilFile::open(&data, &host).ok()).unwrap().unwrap();
-        site.copy("data", "snapshot");
-        let mut batch = Batch::after(disk.recovered.last);
-        batch.push(|out| out.push(1));
-        disk.log.append(batch).unwrap();
-        drop(disk);
-        forget_seal(&data).unwrap();
-        site.copy("snapshot", "data");
-        fs::create_dir(host).unwrap();
-        let found = site.run("unwritable", 0, || ());
-        assert_eq!(found, LastSeal::Behind, "the lost batch goes unnoticed");
+    fn a_folder_that_ends_with_its_service_is_no_hosts() {
+        let of_host = "30 1 8:2 / /var/tmp rw - ext4 /dev/sda2 rw\n";
+        let private = "31 30 8:2 /systemd-private-1f-edgeward.service-Ab/tmp /var/tmp rw - ext4 /dev/sda2 rw\n";
+        let both = [of_host, private].concat();
+        assert!(is_private("/var/tmp/".as_ref(), &both));
+        assert!(!is_private("/var/tmp".as_ref(), of_host));
+        assert!(!is_private("/var/lib/edgeward-host".as_ref(), &both));
     }
 
     #[test]

@@ -32,6 +32,8 @@ pub(super) async fn finalize(
     let statuses = timeout_at(deadline, gather_statuses(&catalog, &caller.handle, others)).await;
     let statuses = statuses.map_err(|_| out_of_time())?;
     let newest = statuses.values().filter_map(|it| Level::new(it.newest_level)).max();
+    // Every node may be held back for lack of a counterfoil.
+    let newest = newest.max(Some(caller.handle.program().level));
     let previous_level = catalog.level.number();
     let Some(level) = newest.filter(|it| *it > catalog.level) else {
         return Ok(api::FinalizeResponse { previous_level, level: previous_level, fenced: vec![] });

@@ -27,14 +27,21 @@ pub(crate) fn status(handle: &NodeHandle) -> api::NodeStatus {
     }));
     let (node, catalog_version) = (number(handle.me()), catalog.version);
     let (program, now) = (handle.program(), OffsetDateTime::now_utc());
+    let (release, newest) = match handle.lacks_counterfoil() {
+        true => (
+            format!("{} with no counterfoil (see --host-data)", program.release),
+            program.level.min(edgeward_node::Level::FOURTH),
+        ),
+        false => (program.release.into(), program.level),
+    };
     let known = api::NodeStatus {
         node,
         site,
         zone,
         events,
         catalog_version,
-        release: program.release.into(),
-        newest_level: program.level.number(),
+        release,
+        newest_level: newest.number(),
         level: catalog.level.number(),
         certificates: handle.terms().map_or(Vec::new(), |it| it.report(&catalog.topology, now)),
         ..Default::default()
