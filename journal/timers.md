@@ -59,4 +59,4 @@ It was: a follower now looks in its unapplied slots too, and [keeps the note in 
 ## The caller's clock
 
 A caller whose clock is behind gets a short delay. To count from the node's time would give each attempt another key, so a retry would be another write, or a second timer.
-It would also lengthen the delay by however long the retries took. The time is the request's own, the worker is told it as `due_ms`, and no timer comes before it. So we left this as it is.
+It would also lengthen the delay by however long the retries took. The time is the request's own, the worker is told it as `due_ms`, and no timer comes before it. So we left this as it was, until [attempts with different keys could be compared](bugs/a-timer-by-a-slow-caller.md).

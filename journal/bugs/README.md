@@ -172,6 +172,7 @@ Partitions that stopped serving although their disks were there.
 - [A prompt group got a gap for an idle group's backlog](the-wrong-group-lost.md)
 - [A node that had missed a change of the catalog refused for good, or listed nothing](refusals-by-an-old-level.md)
 - [A timer of 30 s came after 0.8 s](a-timer-by-a-guessed-time.md)
+- [A caller whose clock was behind got its timer early](a-timer-by-a-slow-caller.md)
 - [A watcher lost its changes to a guessed time](changes-kept-by-a-guess.md), and deletions had wrong dates.
 - [A restart under fast clocks deleted keys](a-restart-under-fast-clocks.md)
 - [A backup took a final deadline for a provisional one](a-deadline-that-a-backup-guessed.md)

@@ -29,8 +29,17 @@ pub fn receipt_id(name: &IssuedName, first: &Body) -> RequestId {
 }
 
 fn deed(name: &IssuedName, first: &Body) -> Bytes {
-    let hash = blake3::hash(&crate::encode(&(name.prefix, name.lifetime_ms, first.decode())));
+    let hash = blake3::hash(&crate::encode(&(
+        name.prefix,
+        name.lifetime_ms,
+        timely(name, first).decode(),
+    )));
     deeds::name(hash.as_bytes().first_chunk().expect("32 bytes hold 16"))
+}
+
+/// The same for every attempt, however late it has set its timers.
+fn timely(name: &IssuedName, first: &Body) -> Body {
+    first.as_shared(name.id, None).unwrap_or_else(|| first.clone())
 }
 
 /// Why no name is issued for this first write. Every attempt at it finds the same.
@@ -66,7 +75,7 @@ fn leave(key: Bytes, mark: i64) -> [Action; 2] {
 
 /// It leaves out the ID, which depends on the kind of token.
 fn mark(name: &IssuedName, rejected: Option<&Body>) -> i64 {
-    let terms = (name.prefix, name.lifetime_ms, rejected.map(Body::fingerprint));
+    let terms = (name.prefix, name.lifetime_ms, rejected.map(|it| timely(name, it).fingerprint()));
     let hash = blake3::hash(&crate::encode(&terms));
     i64::from_le_bytes(*hash.as_bytes().first_chunk().expect("32 bytes hold 8"))
 }

@@ -206,7 +206,7 @@ impl Body {
         xxhash_rust::xxh3::xxh3_64(&self.0)
     }
 
-    /// What it would be under the shared ID, if it names a [timer](crate::timers) after this private one.
+    /// What all attempts at it are compared as, if it sets a [timer](crate::timers) that is late or named after a private ID.
     pub fn as_shared(&self, id: RequestId, sender: Option<Sender>) -> Option<Self> {
         match crate::timers::as_shared(&self.0, id, sender) {
             std::borrow::Cow::Borrowed(_) => None,
@@ -480,6 +480,25 @@ pub(crate) fn visit_first_keys(body: &[u8], visit: impl Fn(&[u8])) -> Option<()>
             | ActionView::Get { key }
             | ActionView::Max { key, .. } => visit(key),
             ActionView::DeleteRange { .. } => {}
+        }
+    }
+    Some(())
+}
+
+/// Visits the keys that a transaction puts, as far as it is well formed. It makes no list.
+#[inline]
+pub(crate) fn visit_keys_put(body: &[u8], mut visit: impl FnMut(&[u8])) -> Option<()> {
+    let (conditions, mut rest) =
+        postcard::take_from_bytes::<usize>(body.strip_prefix(&[TRANSACTION])?).ok()?;
+    for _ in 0..conditions {
+        (_, rest) = postcard::take_from_bytes::<(&[u8], TestView)>(rest).ok()?;
+    }
+    let (actions, mut rest) = postcard::take_from_bytes::<usize>(rest).ok()?;
+    for _ in 0..actions {
+        let action;
+        (action, rest) = postcard::take_from_bytes(rest).ok()?;
+        if let ActionView::Put(PutView { key, .. }) = action {
+            visit(key);
         }
     }
     Some(())

@@ -91,7 +91,7 @@ impl Level {
         self >= Self::FIFTH
     }
 
-    /// Whether a player's [timers](crate::timers) are named after its private request ID.
+    /// Whether a player's [timers](crate::timers) are named after its private request ID, and anybody's may be late.
     pub fn has_private_timers(self) -> bool {
         self >= Self::FIFTH
     }

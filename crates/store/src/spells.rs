@@ -11,8 +11,6 @@ use crate::{Clock, Version, timers};
 const MOST: usize = 8;
 /// Nodes measure one lag this differently.
 const SAME_LAG_MS: u64 = 1000;
-/// A caller whose clock is further behind does not go by the nodes' clocks, which may be the wrong ones.
-const SAME_CLOCK_MS: u64 = 60_000;
 
 /// How far the time reached lagged when each timer was set. It needs level 5.
 #[derive(Default)]
@@ -45,7 +43,7 @@ impl Spells {
     pub(crate) fn note_put(&mut self, key: &[u8], version: Version) {
         let Some(due_ms) = timers::due_ms(key) else { return };
         let Clock { vouched_ms, reached_ms, .. } = self.clock;
-        let is_timely = timers::set_ms(key).unwrap_or(due_ms) + SAME_CLOCK_MS >= vouched_ms;
+        let is_timely = timers::set_ms(key).unwrap_or(due_ms) + timers::SAME_CLOCK_MS >= vouched_ms;
         let lag_ms = if is_timely { vouched_ms.saturating_sub(reached_ms) } else { 0 };
         if lag_ms > 0 {
             self.earliest_ms = if self.is_empty() { due_ms } else { self.earliest_ms.min(due_ms) };

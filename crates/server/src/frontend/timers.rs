@@ -6,7 +6,7 @@ use edgeward_api::call::Request;
 use edgeward_api::{self as api, Action, Error, Reason};
 use edgeward_node::feed::{MAX_QUEUES, MAX_TIMERS_LENT, Take, Taken};
 use edgeward_node::{Catalog, edition};
-use edgeward_store::timers::{self, MAX_DELAY_MS, MAX_PAYLOAD_BYTES};
+use edgeward_store::timers::{self, MAX_DELAY_MS, MAX_PAYLOAD_BYTES, SAME_CLOCK_MS};
 use edgeward_store::{Level, Rejection, RequestId};
 
 use super::request_ids::OwnId;
@@ -54,15 +54,27 @@ pub(super) fn lower(
         sent if is_issued => OwnId::in_new_partition(sent),
         sent => OwnId::of(sent, token, catalog.level),
     };
+    let now_ms = if catalog.level.has_private_timers() { now_ms(id.get(), handle) } else { 0 };
     for (place, action) in parts.into_iter().flat_map(|it| it.1.iter_mut().enumerate()) {
         if let Some(Kind::Enqueue(it)) = &action.kind {
-            action.kind = Some(Kind::Put(put(it, (id, place), catalog)?));
+            action.kind = Some(Kind::Put(put(it, (id, place), now_ms, catalog)?));
         }
     }
     Ok(())
 }
 
-fn put(it: &Enqueue, (id, place): (OwnId, usize), catalog: &Catalog) -> Result<Put, Error> {
+/// Clocks that are only vouched for may be far ahead, so they count only if the caller's is near them.
+fn now_ms(id: RequestId, handle: &NodeHandle) -> u64 {
+    let near_ms = Some(handle.unix_ms()).filter(|it| *it <= id.issued_ms() + SAME_CLOCK_MS);
+    near_ms.filter(|_| handle.knows_time_of_day()).unwrap_or_else(|| handle.surely_past_ms())
+}
+
+fn put(
+    it: &Enqueue,
+    (id, place): (OwnId, usize),
+    now_ms: u64,
+    catalog: &Catalog,
+) -> Result<Put, Error> {
     check_queue(&it.queue, catalog)?;
     if it.payload.len() > MAX_PAYLOAD_BYTES {
         let (size, limit) = (it.payload.len() as u64, MAX_PAYLOAD_BYTES as u64);
@@ -72,7 +84,7 @@ fn put(it: &Enqueue, (id, place): (OwnId, usize), catalog: &Catalog) -> Result<P
         return Err(Error::new(Reason::Malformed, "a timer's delay is ten years at most"));
     }
     Ok(Put {
-        key: timers::key(&it.queue, it.delay_ms, (id.get(), place)),
+        key: timers::key_from(now_ms, &it.queue, it.delay_ms, (id.get(), place)),
         value: it.payload.clone(),
         ttl_ms: None,
     })

@@ -11,6 +11,8 @@ use futures_util::future::try_join_all;
 use crate::support::{PATIENCE, TestCluster};
 
 const SECOND: Duration = Duration::from_secs(1);
+/// How far the agreed time may be from this machine's.
+const SKEW_MS: u64 = 250;
 
 fn craft(payload: impl Into<String>, delay: Duration) -> Transaction {
     Transaction::new().enqueue("craft", payload.into(), delay)
@@ -43,6 +45,33 @@ async fn paid_and_waiting(it: &Partition) -> (String, u64) {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_caller_whose_clock_is_behind_waits_the_whole_delay_and_its_retry_sets_no_other() {
+    let cluster = TestCluster::running(1, &[]);
+    let (client, began_ms) = (cluster.client().await, edgeward_backup::unix_ms());
+    let [ada, bob, bank] = ["ada", "bob", "bank"].map(|it| client.partition("local", it));
+    let [write, trade, issue] = [1, 2, 3].map(|it| RequestId::at(began_ms - 50_000, it));
+    let (set, mut names) = (craft("sword", 3600 * SECOND), BTreeSet::new());
+    for _ in 0..3 {
+        ada.transact(set.clone()).request_id(write).await.unwrap();
+        client.trade([(&bob, set.clone()), (&bank, set.clone())]).request_id(trade).await.unwrap();
+        let game = client
+            .issue("local", 7200 * SECOND, set.clone())
+            .request_id(issue)
+            .birth_zone("z0")
+            .await;
+        names.insert(game.unwrap().partition.name().to_vec());
+    }
+    let other = ada.transact(craft("sword", 3599 * SECOND)).request_id(write).await;
+    assert_eq!((other.unwrap_err().reason(), names.len()), (Reason::RequestIdReused, 1));
+    for it in [ada, bob, bank, client.partition("local", names.pop_first().unwrap())] {
+        let [timer] = &it.scan("~wake/").await.unwrap().items[..] else { panic!("one is set") };
+        let digits = &timer.key["~wake/craft/".len()..][..13];
+        let due_ms: u64 = str::from_utf8(digits).unwrap().parse().unwrap();
+        assert!(due_ms + SKEW_MS >= began_ms + 3_600_000, "{:?} is early", timer.key);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_timer_is_set_once_comes_again_after_its_lease_and_is_paid_once() {
     let cluster = TestCluster::running(1, &[]);
     let (client, id) = (cluster.client().await, RequestId::generate());
@@ -53,13 +82,12 @@ async fn a_timer_is_set_once_comes_again_after_its_lease_and_is_paid_once() {
     for _ in 0..2 {
         assert_eq!(ada.transact(set.clone()).request_id(id).await.unwrap().version, 1);
     }
+    let set_by_ms = edgeward_backup::unix_ms();
     assert!(!ada.transact(craft("never", Duration::ZERO).if_exists("gold")).await.unwrap().applied);
     let mut timers = client.timers("local", "craft").lease(SECOND);
     let [first] = &next(&mut timers).await[..] else { panic!("one is due") };
-    assert_eq!(
-        (&*first.payload, first.due_ms, first.attempt),
-        (&b"sword"[..], (id.0 >> 80) as u64 + 1000, 1)
-    );
+    assert_eq!((&*first.payload, first.attempt), (&b"sword"[..], 1));
+    assert!(((id.0 >> 80) as u64..=set_by_ms + SKEW_MS).contains(&(first.due_ms - 1000)));
     assert_eq!(next(&mut timers).await, [Timer { attempt: 2, ..first.clone() }]);
     // A trade acknowledges it, and sets another elsewhere.
     let parts = [
