@@ -15,4 +15,8 @@ Showing values only to the trade's own subject would need no level. But servers 
 
 **A failed condition.** Its number was always shown, which tells one bit of another keyspace to whoever knows the trade. From level 5 such a result names that keyspace too, and the same test has it.
 
-**What remains.** Results from before `finalize` are shown until they are forgotten. A rejection has no place for a keyspace, so a lookup shows that an action of another part met no integer, or a full partition.
+**A rejection.** It had no place for a keyspace, so a lookup showed that an action of another part had met no integer, or a full partition. From level 5 the coordinator wraps it with that part's keyspace,
+and with those of all parts that read if it tells a size. The decider keeps it as it came, and the coordinator unwraps it for the trade's caller, whose token allows every part. The same test has it.
+So a token that may not read a part which only puts is refused the outcome if that part was rejected.
+
+**What remains.** Results from before `finalize` are shown until they are forgotten, since `bf22d2d2` cannot read the wrapper.

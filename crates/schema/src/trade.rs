@@ -8,7 +8,7 @@ use edgeward_store::{ActionResult, Body, Level, Party, Rejection, RequestId, Ver
 
 use crate::issued::IssuedName;
 use crate::request::{Trade, TradePart};
-use crate::{Address, Catalog, Failure, SYSTEM_KEYSPACE, encode};
+use crate::{Address, Catalog, Failure, Fate, SYSTEM_KEYSPACE, encode};
 
 /// An attempt at a trade, for which partitions may still hold keys.
 #[derive(Debug)]
@@ -138,6 +138,25 @@ pub fn failed(trade: &Trade, decider: usize, condition: u32, level: Level) -> Ve
     match keyspaces_shown(trade, decider, is_its).filter(|_| level.places_failed_conditions()) {
         Some(ActionResult::Keyspaces(mut names)) => Verdict::FailedIn(condition, names.remove(0)),
         _ => Verdict::Failed(condition),
+    }
+}
+
+/// What its decider is to remember of a trade whose part with this number was rejected.
+pub fn rejected(
+    trade: &Trade,
+    decider: usize,
+    (part, why): (usize, Rejection),
+    level: Level,
+) -> Rejection {
+    // That size may be of what all the parts have read.
+    let is_of_all = matches!(why, Rejection::TransactionTooLarge { .. });
+    let tells_of = |it: usize| it == part || is_of_all && trade.parts[it].body.shows_values();
+    let is_final = Failure::Rejected(why.clone()).fate() == Fate::Refused;
+    match keyspaces_shown(trade, decider, tells_of)
+        .filter(|_| is_final && level.places_failed_conditions())
+    {
+        Some(ActionResult::Keyspaces(names)) => Rejection::Elsewhere(Box::new((why, names))),
+        _ => why,
     }
 }
 

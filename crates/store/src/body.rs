@@ -95,9 +95,7 @@ impl Body {
     pub fn trade_level(&self) -> Level {
         match self.trade_step() {
             Some(step) if step.manner() == crate::Manner::Last => Level::FIFTH,
-            Some(TradeStep::Decide(Decision { verdict: Verdict::FailedIn(..), .. })) => {
-                Level::FIFTH
-            }
+            Some(TradeStep::Decide(it)) if it.verdict.names_keyspaces() => Level::FIFTH,
             Some(TradeStep::Prepare { request: Some(_), .. }) => Level::FOURTH,
             Some(
                 TradeStep::Conclude(_)

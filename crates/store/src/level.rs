@@ -61,7 +61,7 @@ impl Level {
         self >= Self::FIFTH
     }
 
-    /// Whether a trade's result names the keyspace of a condition that failed, if that is not its decider's.
+    /// Whether a trade's result names the keyspace of a condition that failed or a part that was rejected, if that is not its decider's.
     pub fn places_failed_conditions(self) -> bool {
         self >= Self::FIFTH
     }

@@ -366,6 +366,10 @@ pub enum Rejection {
     /// It is final for one attempt, whose coordinator makes another in another [`crate::Manner`]. No client sees it.
     #[error("other trades want the same keys")]
     Crowded,
+    /// A trade's rejection, and the keyspaces of which it tells something, other than its decider's. A lookup needs
+    /// access to those too. It needs level 5. No client sees it.
+    #[error("{}", .0.0)]
+    Elsewhere(Box<(Rejection, Vec<String>)>),
 }
 
 impl Rejection {

@@ -22,6 +22,19 @@ pub enum Verdict {
     FailedIn(u32, String),
 }
 
+impl Verdict {
+    /// Whether it is a failure that names the keyspaces in which it arose.
+    pub(crate) fn names_keyspaces(&self) -> bool {
+        match self {
+            Self::Refused(rejection) | Self::Stopped(Stopped { rejection, .. }) => {
+                matches!(rejection, Rejection::Elsewhere(_))
+            }
+            Self::FailedIn(..) => true,
+            Self::Prepared(_) | Self::Failed(_) => false,
+        }
+    }
+}
+
 /// What a decider needs to tell whether its own part would have stopped one transaction sooner.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Stopped {

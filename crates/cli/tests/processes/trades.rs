@@ -155,4 +155,20 @@ fn an_outcome_shows_nothing_of_a_keyspace_that_its_token_may_not_read() {
         let narrow = call("--access read --keyspace local", "outcome", &lookup);
         assert_eq!(narrow["error"]["reason"] != "forbidden", is_shown, "{narrow}");
     }
+
+    run(&cluster, 0, "edgeward put local/shop card none");
+    for (rejected, is_shown) in [(0, true), (1, false)] {
+        let (id, mut trade) = (edgeward_client::RequestId::generate().to_string(), trade.clone());
+        trade["request_id"] = id.clone().into();
+        trade["parts"][rejected]["actions"] =
+            serde_json::json!([{ "add": { "key": "card", "delta": 1 } }]);
+        let lookup =
+            serde_json::json!({ "keyspace": "local", "partition": "shop", "request_id": id });
+        for _ in 0..2 {
+            assert_eq!(call(both, "trade", &trade)["error"]["reason"], "not_an_integer");
+        }
+        assert_eq!(call(both, "outcome", &lookup)["rejected"]["reason"], "not_an_integer");
+        let narrow = call("--access read --keyspace local", "outcome", &lookup);
+        assert_eq!(narrow["error"]["reason"] != "forbidden", is_shown, "{narrow}");
+    }
 }

@@ -74,13 +74,16 @@ pub(super) fn shows_values(response: &Response) -> bool {
 
 /// The keyspaces of which a lookup's response tells something, besides the one that it named.
 pub(super) fn other_keyspaces(response: &Response) -> &[String] {
-    if let Ok(Answer::Found(Found { finding: Finding::Outcome(Some(Ok(written))), .. })) =
+    let Ok(Answer::Found(Found { finding: Finding::Outcome(Some(outcome)), .. })) =
         &response.result
-        && let Some(ActionResult::Keyspaces(names)) = written.results.last()
-    {
-        return names;
+    else {
+        return &[];
+    };
+    match outcome.as_ref().map(|it| it.results.last()) {
+        Ok(Some(ActionResult::Keyspaces(names))) => names,
+        Err(Rejection::Elsewhere(it)) => &it.1,
+        _ => &[],
     }
-    &[]
 }
 
 /// What is said in place of an answer that the caller may no longer see. With a good token, a retry
@@ -176,6 +179,7 @@ pub(super) fn rejection(rejection: &Rejection) -> Error {
         | Rejection::Abandoned
         | Rejection::Sealed => Reason::Unavailable,
         Rejection::NotRestored(_) => Reason::Overtaken,
+        Rejection::Elsewhere(it) => return self::rejection(&it.0),
     };
     Error::new(reason, rejection)
 }

@@ -307,9 +307,18 @@ impl Attempt {
             self.results[number] = Some(Vec::new());
             self.decide_if_prepared(errand);
         } else {
-            self.ask_decider(Verdict::Refused(rejection), errand);
+            self.ask_decider(Verdict::Refused(self.placed(number, rejection, errand)), errand);
         }
         Progress::Waiting
+    }
+
+    fn placed(&self, number: usize, rejection: Rejection, errand: &Errand) -> Rejection {
+        trade::rejected(
+            &self.trade,
+            self.decider,
+            (number, rejection),
+            errand.view().catalog().level,
+        )
     }
 
     fn decide_if_prepared(&mut self, errand: &mut Errand) {
@@ -328,6 +337,7 @@ impl Attempt {
                 self.stage = Stage::Full(number);
                 return;
             }
+            let rejection = self.placed(number, rejection, errand);
             let (is_before, steps_before) =
                 (number < self.decider, self.trade.steps_before(self.decider));
             return self.ask_decider(
@@ -424,6 +434,9 @@ impl Attempt {
         match result {
             Ok(Answer::Written(written)) => self.on_result(written, errand),
             Ok(other) => unreachable!("a write was answered with {other:?}"),
+            Err(Failure::Rejected(Rejection::Elsewhere(it))) => {
+                self.on_decided(Err(Failure::Rejected(it.0)), errand)
+            }
             Err(Failure::Rejected(Rejection::Abandoned)) => {
                 errand.set_in_doubt(false);
                 self.give_up(Progress::Again, errand)
