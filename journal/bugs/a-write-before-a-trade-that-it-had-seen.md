@@ -26,6 +26,10 @@ Refusing in both stops a `local` partition for another zone's outage (P34, P37).
 
 **Tests.** `trades::order`, and the expected failure `trades::neighbours::open_bug_a_write_that_follows…`.
 
+**The model.** [`order`](../../crates/schema/tests/trades/order.rs) came after the fix. Three writes and trades race in three partitions, with keys apart, shared or in a line, beside probes, inquiries and an election.
+In 11 configurations of 2,700 to 39,000 states, no request precedes one that its sender has seen, and none waits in a circle. It finds each of nine planted mistakes, and the case that is left.
+Three of them spare a trade its wait at one kind of part, so the shop's cost below cannot be saved that way. It leaves out views, full partitions, a lost decider, and a leader that does not know that it is deposed.
+
 **Cost.** A write to a partition that is in a trade waits for the rest of that trade, or for up to 200 ms and two round trips to its decider. If its coordinator has died that takes a second, and if its decider is dark two or three, once for each leader.
 Until a roll has ended, a decider or coordinator of `bf22d2d2` does not keep this order. A trade of three parts or more reads each before it prepares. A new leader that may inherit a hold has writes wait for one round.
 

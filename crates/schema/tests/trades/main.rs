@@ -2,6 +2,7 @@
 //! `journal/trades.md` describes.
 
 mod lines;
+mod order;
 mod orphans;
 mod world;
 
