@@ -57,6 +57,8 @@ struct Deal {
     doubts: u32,
     /// When each attempt was asked that has not been told that it left nothing.
     unrefused: BTreeMap<Ticket, Moment>,
+    /// Whether a decider has logged its result at a level that keeps those of views.
+    is_kept: bool,
     /// The level at which it was decided, if it has applied.
     applied: Option<Level>,
     /// Whether a caller has been told that it never will.
@@ -108,6 +110,7 @@ impl Trades {
             first_asked,
             doubts: 0,
             unrefused: BTreeMap::new(),
+            is_kept: false,
             applied: None,
             is_denied: false,
         };
@@ -188,6 +191,12 @@ impl Trades {
         }
         if !body.is_trade() && after.version > before.version {
             self.spend(id, *request)?;
+        }
+        if let Write::Trade { step, .. } = &write
+            && let TradeStep::Decide(decision) = &**step
+            && let Some(deal) = self.deals.get_mut(&deal_key(*request, decision.fingerprint))
+        {
+            deal.is_kept |= level.keeps_views();
         }
         let mut changed = vec![id];
         if let Write::Trade { step, .. } = write
@@ -350,9 +359,10 @@ impl Trades {
     ) -> Result<(), Violation> {
         let key = key_of(trade);
         let (asked_at, deal) = (self.asked_at.remove(&ticket), &self.deals[&key]);
-        // A view reads anew, unless it gets the result of an attempt that may have had its own kept.
+        // A view reads anew, unless a log has kept the result of an attempt that was not refused.
         let is_view = trade.only_reads();
-        let kept_since = deal.unrefused.values().copied().filter(|_| trade.has_own_id);
+        let kept_since =
+            deal.unrefused.values().copied().filter(|_| deal.is_kept && trade.has_own_id);
         let since =
             kept_since.chain(asked_at).min().filter(|_| is_view).unwrap_or(deal.first_asked.0);
         let was_ever = |test: &dyn Fn(Verdict) -> bool| self.verdicts(deal, since).any(test);

@@ -219,9 +219,18 @@ fn draw_map(bytes: usize) -> Write {
     }]))
 }
 
+/// From level 5, one with an ID leaves its answer for a retry: once, and only in its decider.
 #[test]
 fn views_of_busy_partitions_leave_no_values_among_the_results() -> Result<(), Violation> {
-    let mut market = Market::open()?;
+    view_busy_partitions(Level::FOURTH, true, 0)?;
+    view_busy_partitions(Level::NEWEST, false, 0)?;
+    view_busy_partitions(Level::NEWEST, true, 1_000_000)
+}
+
+fn view_busy_partitions(level: Level, has_id: bool, answer_bytes: u64) -> Result<(), Violation> {
+    let mut plan = calm();
+    plan.settings.limits.level = level;
+    let mut market = Market::open_in([0, 1], plan)?;
     let both = [(0, market.ada.clone()), (3, market.bob.clone())];
     for (node, at) in &both {
         market.write(*node, at, &draw_map(500_000))?.expect("it is calm");
@@ -229,7 +238,7 @@ fn views_of_busy_partitions_leave_no_values_among_the_results() -> Result<(), Vi
     let mut view =
         market.cluster.draw_trade(COORDINATOR, &both.each_ref().map(|(_, at)| (at, look("map"))));
     let Operation::Trade(trade) = &mut view else { unreachable!() };
-    trade.has_own_id = false;
+    trade.has_own_id = has_id;
     let call = market.cluster.begin_asking(None, COORDINATOR, &market.ada, view);
     while market.cluster.answer_to(call).is_none() {
         for (node, at) in &both {
@@ -245,7 +254,8 @@ fn views_of_busy_partitions_leave_no_values_among_the_results() -> Result<(), Vi
         else {
             panic!("it is calm")
         };
-        assert!(it.result_bytes < 100_000, "{}", it.result_bytes);
+        let kept = if *at == market.ada { answer_bytes } else { 0 };
+        assert!((kept..kept + 100_000).contains(&it.result_bytes), "{}", it.result_bytes);
     }
     Ok(())
 }
