@@ -513,6 +513,7 @@ Checks that were wrong, too kind, or dependent on timing.
 - [The retry of a trade that only read got other values](a-view-that-read-afresh.md). Open where its result has no place.
 - [A dark decider stopped all writes to a full partition](a-full-part-that-held-every-key.md). Open for one that is past its expiry.
 - [The retry of a trade needed every part](a-retry-that-needed-every-part.md). Open for a part that has yet to commit.
+- [A write beside a whole restore was told that its ID was too old](a-write-across-a-publication.md)
 - [A timely trade was called expired](a-timely-trade-that-had-expired.md). Open beyond 64 MiB of results, and for a retired partition.
 - [A resumed node voted before it had asked](a-resumed-node-that-voted-first.md)
 - [A read from nearby was older than it said](a-pause-that-one-clock-missed.md).

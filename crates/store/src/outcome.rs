@@ -320,7 +320,9 @@ pub enum Rejection {
     #[error("this request ID was already used for a different write")]
     RequestIdReused,
     /// Its outcome is unknown: an earlier attempt may have been applied.
-    #[error("this request ID is older than the results that are kept, so its outcome is unknown")]
+    #[error(
+        "a partition has no results from this request ID's time, for their age, a restore or an erasure, so its outcome is unknown"
+    )]
     RequestIdExpired,
     #[error("that version is not in this history, where changes before version {} are no longer kept: scan, then watch again", oldest.0)]
     ChangesGone { oldest: Version },

@@ -81,7 +81,9 @@ pub(super) fn check_id(
         && !only_reads()
     {
         let expired = Failure::Rejected(Rejection::RequestIdExpired);
-        return Err(answers::error(asked, &expired));
+        let message = "the keyspace has been restored since this request ID was made: this attempt was \
+                       not applied, and whether an earlier one was is unknown";
+        return Err(Error { message: message.into(), ..answers::error(asked, &expired) });
     }
     Ok(())
 }

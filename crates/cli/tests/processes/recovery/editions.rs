@@ -104,6 +104,7 @@ async fn an_edition_is_hidden_until_it_is_published_and_the_old_one_is_kept_unti
     assert!(cy.put("gold", "1").await.unwrap().version > editions.first_version);
     let retried = cy.put("gold", "old").request_id(id).await.unwrap_err();
     assert_eq!((retried.reason(), retried.fate()), (Reason::RequestIdExpired, Fate::Unknown));
+    assert!(retried.to_string().contains("this attempt was not applied"), "{retried}");
     assert_eq!(watch.next().await.unwrap_err().reason(), Reason::ChangesGone);
     let parts = [(&ada, Transaction::new().put("x", "1")), (&cy, Transaction::new().put("x", "1"))];
     client.trade(parts).await.unwrap();
