@@ -17,7 +17,7 @@ How each bug showed, what caused it, the fix, its test and its cost. [The design
 - [Five true vouches forked every replica of a returning host](forks-after-true-words.md)
 - [`can-stop` misjudged the heirs of sole copies](heirs-that-were-misjudged.md)
 - [A node that was down during a restore dropped the only copy](a-copy-dropped-by-a-node-that-was-down.md)
-- [One node of a returning zone did not find its fork](a-fork-that-one-node-did-not-find.md), which is open
+- [One node of a returning zone did not find its fork](a-fork-that-one-node-did-not-find.md)
 - [A kill made a false fork for good](a-fork-that-a-kill-made.md)
 - [After a drop, no fork could be saved](forks-that-a-drop-stranded.md)
 - [`drain` and `remove` gave away forks](forks-removed-with-their-nodes.md)
@@ -245,6 +245,7 @@ Tokens that had ended, and clients that could stop a node.
 - [`lost restore` can leave half of a trade](half-a-trade-after-a-loss.md), with a proof.
 - [Three more things that giving up costs](what-giving-up-costs.md), with their proofs.
 - [A rebuilt directory forgot the names in another location's backup](a-backup-in-another-location.md)
+- [`lost restore` could not be finished once its zone was back](a-restore-that-waited-for-an-old-match.md)
 - [`lost restore` took a live match for one that had ended](a-birth-that-a-slow-clock-dated.md)
 - [A lost zone took a group's unread changes, with no gap](a-lost-zone-left-no-gap.md)
 - [A restore in place kept a pin that the backup lacked](a-pin-that-outlasted-a-restore.md)

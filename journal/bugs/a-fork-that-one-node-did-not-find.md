@@ -1,8 +1,18 @@
 # One node of a returning zone did not find its fork
 
-**Open, and not traced.** The full tests of `6637f852` showed it once, in `a_release_that_stalled_spares_a_later_fork`. Three earlier runs of that lane had passed it, and 48 runs of that test alone then did, with their data in memory.
+**Who found it.** The full tests of `6637f852`, once, in `a_release_that_stalled_spares_a_later_fork`.
 
-A zone was given up for the second time, and returned. One node kept its copy as a fork at once, and another after 14 s. The third counted none in 90 s, and logged nothing about the partition.
+**How it showed.** A zone that had been given up returned. One node kept its copy as a fork at once, and another after 14 s. The third counted none in 90 s.
 
-We do not know whether it still had its copy. By a guess, it had promised the second node's ballot, and so follows a live node that has since forked and says nothing. The other guess is that it dropped the copy, by [the new rule for late ends](a-fork-that-went-with-its-name.md).
-The next step is to print every node's record when that wait fails, and to repeat the test on a disk under load.
+**Wrong guess.** We feared that it had dropped the copy, by [the rule for late ends](a-fork-that-went-with-its-name.md).
+The test failed in that way in 3 runs of 240, with 40 at once on four cores and a disk, and we had it print each node's record. Each time the third had its copy and the old floor, and had promised a mate that had since forked.
+
+**Cause.** A fork answered no pre-vote. Only a leader tells its members of an end that it meets, and only while its process lasts, so a mate could miss it.
+That mate's members were all up, so it expected an election, and had no reason to ask the directory. It asked them for ever.
+Meanwhile no `forks release` saved its copy, and no drain counted it as a fork.
+
+**Fix.** A fork still gives no vote, but sends its floor to an asker that has an earlier one. That is the message with which it tells its mates of another history.
+
+**Tests.** `a_copy_whose_mates_have_forked_without_telling_it_finds_its_own_fork` in the simulator.
+
+**Cost.** None. Older releases know the message.

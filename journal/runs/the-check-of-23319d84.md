@@ -85,7 +85,7 @@ A further `lost-zones` on `23319d84` was stopped after two minutes, to free the 
 ### A restore that waits for an old match
 
 In `lost-matches`, the audit killed a `lost restore` just as it had fenced a frozen zone, which then thawed. Six further runs in the next minute each failed with "a node has yet to drop the old match".
-That is `announce_end`, which waits until no node holds a generation that was written off. Which node held it, and why, is not traced. A later drain was refused for that keyspace's registry.
+That is `announce_end`, which waits until no node holds a generation that was written off. A later drain was refused for that keyspace's registry. It has since been [traced and mended](../bugs/a-restore-that-waited-for-an-old-match.md).
 
 ### Fresh seeds
 

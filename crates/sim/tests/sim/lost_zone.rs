@@ -2,7 +2,7 @@
 
 use edgeward_node::{Answer, Operation, Phase};
 use edgeward_sim::{
-    Ambush, Blow, Cluster, End, Harm, Nodes, Plan, Sink, Step, Violation, lose_zone,
+    Ambush, Blow, Cluster, End, Harm, Nodes, Plan, Sink, Step, Violation, Way, lose_zone,
 };
 use edgeward_topology::{NodeId, Tolerance, ZoneId};
 
@@ -356,4 +356,31 @@ fn keeps_its_copy_although(
     assert!(cluster.replica(away, 0).expect("it runs").acceptor().has_outlived_its_generation());
     cluster.heal();
     cluster.finish()
+}
+
+/// The last one's mates are up, so it expects an election, and has no reason to ask the directory.
+#[test]
+fn a_copy_whose_mates_have_forked_without_telling_it_finds_its_own_fork() -> Result<(), Violation> {
+    let has_forked = |cluster: &Cluster, node| {
+        cluster.replica(node, 0).is_some_and(|it| it.acceptor().has_outlived_its_generation())
+    };
+    for last in (0..3).map(NodeId) {
+        let (mut cluster, inside) = settled_in_first_zone(0)?;
+        let mates = inside - last;
+        cluster.inflict(Harm::Pause.on(inside));
+        cluster.wait(3000)?;
+        assert_eq!(cluster.give_up_first_zone(false, |_| Ok(()))?, 1);
+        cluster.heal();
+        cluster.inflict(Harm::Pause.on(last));
+        cluster.inflict(Harm::Cut(last.into(), Way::Both).on(mates));
+        cluster.wait_until(|it| mates.iter().all(|node| has_forked(it, node)))?;
+        // A leader that has met the end tells its members only for as long as its process lasts.
+        cluster.wait(1000)?;
+        cluster.inflict_for(Harm::Kill.on(mates), 100);
+        cluster.wait(1000)?;
+        cluster.heal();
+        cluster.wait(10_000)?;
+        assert!(has_forked(&cluster, last), "{last}");
+    }
+    Ok(())
 }

@@ -701,3 +701,33 @@ async fn an_outlived_match_with_no_leader_keeps_its_unread_changes_when_its_regi
         feed.ack();
     }
 }
+
+/// Behind the open fence, the zone's nodes would ask their own old registry about the match, which refuses.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_run_that_was_killed_after_it_rebuilt_the_registry_can_be_finished_once_the_zone_is_back()
+{
+    let cluster = TestCluster::running(3, &["--no-follow"]);
+    let (outside, inside) = (cluster.client().await, cluster.client_at("z2-s0").await);
+    let kept = issue(&inside, "local", HOUR).await;
+    let restore = format!("lost restore z2 --from {} --confirm z2", cluster.back_up("local", ""));
+    // No backup has it, so its tombstone stays in the registry, as all do until they are restored.
+    let young = issue(&inside, "local", HOUR).await;
+    for zone in ["z1", "z2"] {
+        young.pin(format!("{zone}-s0")).await.unwrap();
+        cluster.until_listed_in(&young, zone);
+    }
+    for node in cluster.zone("z1") {
+        cluster.until_metric(node, "tombstones", |count| count >= 1.0);
+    }
+    let zone = cluster.zone("z2");
+    zone.iter().for_each(|node| cluster.pause(*node).unwrap());
+    cluster.run(&restore);
+    let fence = FenceZoneRequest { keyspace: "local".into(), zone: "z2".into(), settled: false };
+    outside.cluster(Some(0)).await.unwrap().fence_zone(fence).await.unwrap();
+    zone.iter().for_each(|node| cluster.resume(*node).unwrap());
+    until("their return", || zone.iter().all(|node| cluster.is_ready(*node)));
+
+    cluster.run(&restore);
+    assert_eq!(text(&kept, "gold").await.unwrap(), "1");
+    assert_eq!(read_refusal(&young).await, Reason::Finished);
+}
