@@ -28,5 +28,17 @@ The group lacked the first write of 11 to 36 of them, with no gap, in 5 turns of
 **A stall that this caused.** The registry at first dropped those requests, and only a lost frame makes a forward come again. A tester found that up to 22 of 15,000 issues then timed out while groups were added, and most through a node that had just thawed.
 Our story had counted only the issues that succeeded. The test is now `voting::a_registry_hands_back_the_request_of_a_node_that_has_not_heard_of_a_feed`.
 
-**What is left.** By reading, three nodes that all missed the group could still do it: one that is asked, a relay, and a first leader in another place. The first must get the relay's answer before any catalog.
+**Three nodes that had all missed the group.** We then found by reading that these could still do it: one that is asked, a relay, and a creator at the first one's site.
+The relay learned of the feed, and its answer showed that. But the asked node passed the first floor on under its own old catalog, so the creator saw no sign.
+The story `so_does_a_match_whose_creator_and_relay_were_away_too` lost the first writes of up to 7 matches in 10. It needs a relay that was frozen, since one that was only cut off knows that it has no way to the registry.
+
+A node now takes no registry's answer from one with a newer catalog. It treats that as lost, and asks again at the next tick.
+
+| also weighed | why not |
+|---|---|
+| Pass no first floor on while any peer has shown a newer catalog | If a cut follows, that lasts as long, and the zone issues nothing |
+| The relay hands the request back | So would a registry's leader have to, if it thaws and is elected again while it holds one |
+
+That costs one more call to the registry, for a request whose answer crosses a change of the catalog.
+
 A first write that was sent before the group began can commit after it, and is then no part of the feed, like any earlier write.

@@ -47,7 +47,23 @@ A named zone that has no quorum fails the command if its partitions can leave it
 
 **Cost.** One more question to each node. Beside a silent node, or another consumer that holds a batch, the command ends 12 s later.
 
-## What is left
+## Nodes that answer and lead nothing
 
-The next tester found that a node which answers but leads nothing counts as idle. Just after a zone's restart, an idle time of 200 ms left most partitions unread in 4 runs of 4, and one of 1 s in none of 5. With the zone's inner links cut, 1 s did so in 2 of 2.
-It has had no attempt. A feed's answer says in `covers` whether the node knows of a partition with no leader. A worker's would have to say so too.
+The next tester found that such a node counted as idle. Just after a zone's restart, an idle time of 200 ms left most partitions unread in 4 runs of 4. With the zone's inner links cut, 1 s did so in 2 of 2.
+
+The command now ends only if every partition has a leader, and no leader has anything.
+
+- A node's `covers` says the first, now to workers too. It also heeds what has just left with work. If a node cannot vouch, as one of `bf22d2d2` never does to a worker, the partitions are asked.
+- A node tells a worker whether a timer may be due that it has not lent. A partition counts from the moment it is led, before its state has been read.
+- If either stays in doubt for 12 s, the command fails. It used to take what still waited for another consumer's.
+
+| also tried or weighed | why not |
+|---|---|
+| `covers` as it was, for all partitions | In a cut those that span zones have no leader, so a consumer of one zone's would fail |
+| A census that names the keyspace of each cohort's first partition | A cohort of followers has many keyspaces. The test of a feed's lag failed 11 times of 12. To read them all would stall the thread |
+| Wait 12 s at any doubt | A worker that acknowledges nothing gets its timers again after 10 s, and never ends |
+| Heed every node that answers | Our first form. A deposed leader that was cut off from its mates failed a consumer that had read everything. A node that most of its zone stands in for is now left out |
+
+**Tests.** `nobody_ends_as_idle_beside_a_zone_whose_nodes_cannot_reach_each_other`, `…_that_has_yet_to_elect` and `both_end_as_idle_beside_a_deposed_leader_that_still_answers`.
+
+**Cost.** For 10 s after a node's start, a feed's end takes a listing and a question to each partition. It fails beside a consumer that holds a batch for over 12 s. A change of leader takes one more entry in a table.

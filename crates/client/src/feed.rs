@@ -100,7 +100,7 @@ impl Timers {
 
     /// As [`Feed::roll_call`].
     #[doc(hidden)]
-    pub fn roll_call(&self) -> impl Fn() -> BoxFuture<'static, Vec<(u32, Option<u32>)>> + use<> {
+    pub fn roll_call(&self) -> impl Fn() -> BoxFuture<'static, Vec<(u32, FeedResponse)>> + use<> {
         self.0.roll_call()
     }
 
@@ -193,9 +193,9 @@ impl Feed {
         join_all(self.nodes(&self.client.topology()).map(ask)).await.into_iter().collect()
     }
 
-    /// What asks its nodes, and gives each with how many of its partitions wait, unless it does not answer.
+    /// What asks its nodes, and gives each with its backlog. That is blank if it does not answer.
     #[doc(hidden)]
-    pub fn roll_call(&self) -> impl Fn() -> BoxFuture<'static, Vec<(u32, Option<u32>)>> + use<> {
+    pub fn roll_call(&self) -> impl Fn() -> BoxFuture<'static, Vec<(u32, FeedResponse)>> + use<> {
         let (client, request, zones) =
             (self.client.clone(), self.request.clone(), self.zones.clone());
         move || {
@@ -205,7 +205,7 @@ impl Feed {
                 let nodes = Vec::from_iter(twin.nodes(&client.topology()));
                 let answers = join_all(Vec::from_iter(nodes.iter().map(|it| twin.probe(*it))));
                 let all = nodes.into_iter().zip(answers.await);
-                all.map(|(node, it)| (node, it.ok().and_then(|it| it.waiting_partitions))).collect()
+                all.map(|(node, it)| (node, it.unwrap_or_default())).collect()
             })
         }
     }

@@ -2,11 +2,12 @@
 
 use std::time::Duration;
 
+use edgeward_link::{Cut, End, Rules};
 use edgeward_topology::{NodeId, TopologyFile};
 use tokio::time::timeout;
 
 use crate::clients::{check, run};
-use crate::support::{PATIENCE, TestCluster};
+use crate::support::{PATIENCE, TestCluster, until};
 
 /// The group `audit` has a change of 200 KB to get.
 fn with_a_backlog() -> TestCluster {
@@ -146,6 +147,66 @@ fn a_consumer_waits_for_a_dead_leaders_successor() {
     let leader = cluster.run("put local/ada gold 1")["leader"].as_u64().unwrap();
     cluster.kill(NodeId(leader as u16)).unwrap();
     assert!(run(&cluster, 0, "edgeward feed local audit --until-idle 10ms").contains("ada"));
+}
+
+/// Each of z1's nodes leads some of these, and each has a change and a timer.
+fn with_work_in_z1() -> TestCluster {
+    let cluster = TestCluster::running(2, &["--no-follow"]);
+    cluster.run("keyspace alter local --feed audit");
+    for site in 0..3 {
+        let txn = format!("txn local/p{site} 'enqueue audit 0s hello' 'put a 1' --site z1-s{site}");
+        run(&cluster, 0, &format!("edgeward {txn}"));
+    }
+    cluster
+}
+
+#[test]
+fn nobody_ends_as_idle_beside_a_zone_whose_nodes_cannot_reach_each_other() {
+    let cluster = with_work_in_z1();
+    let zone = Vec::from_iter(cluster.zone("z1").into_iter().map(End::Node));
+    let cuts = vec![Cut { from: zone.clone(), to: zone }];
+    cluster.set_rules(&Rules { cuts, ..Rules::harmless() }).unwrap();
+    std::thread::scope(|scope| {
+        for command in ["feed", "timers"] {
+            let (cluster, command) = (&cluster, format!("edgeward {command} local audit"));
+            scope.spawn(move || {
+                let said = run(cluster, 1, &format!("{command} --until-idle 1s"));
+                assert!(said.contains("more may wait"), "{said}");
+                run(cluster, 0, &format!("{command} --until-idle 1s --zones z0"));
+            });
+        }
+    });
+}
+
+#[test]
+fn both_end_as_idle_beside_a_deposed_leader_that_still_answers() {
+    let cluster = with_work_in_z1();
+    let zone = cluster.zone("z1");
+    let (one, rest) = (vec![End::Node(zone[0])], vec![End::Node(zone[1]), End::Node(zone[2])]);
+    let cuts = vec![Cut { from: one.clone(), to: rest.clone() }, Cut { from: rest, to: one }];
+    cluster.set_rules(&Rules { cuts, ..Rules::harmless() }).unwrap();
+    cluster.until_metric(zone[0], "peers_down", |it| it >= 2.0);
+    for command in ["feed local audit", "timers local audit --lease 1h"] {
+        let got = run(&cluster, 0, &format!("edgeward {command} --until-idle 1s"));
+        assert!(["p0", "p1", "p2"].iter().all(|it| got.contains(it)), "{got}");
+    }
+}
+
+/// One that has to wait too long may fail.
+#[test]
+fn nobody_ends_as_idle_beside_a_zone_that_has_yet_to_elect() {
+    let cluster = with_work_in_z1();
+    for command in ["feed local audit", "timers local audit --lease 1h"] {
+        let zone = cluster.zone("z1");
+        zone.iter().for_each(|it| cluster.kill(*it).unwrap());
+        zone.iter().for_each(|it| cluster.start(*it).unwrap());
+        until("the nodes to answer", || zone.iter().all(|it| cluster.is_ready(*it)));
+        let script = format!(
+            "got=$(edgeward {command} --until-idle 10ms) || exit 0
+            [[ $got == *p0* && $got == *p1* && $got == *p2* ]]"
+        );
+        run(&cluster, 0, &script);
+    }
 }
 
 #[test]

@@ -207,6 +207,7 @@ pub(super) fn encode_own(command: &Command, core: &Core, env: &Env) -> Bytes {
 
 /// The lead has passed to this node, which has yet to see the state.
 pub(super) fn begin(is_handed_over: bool, core: &Core, env: &mut Env) {
+    env.push(Effect::Timers(None));
     if is_fed(core, env) {
         env.push(Effect::UnseenBacklog { is_handed_over });
     }
@@ -236,9 +237,7 @@ pub(super) fn report(core: &mut Core, env: &mut Env) {
 #[cold]
 fn report_timers(core: &mut Core, env: &mut Env) {
     let has_any = core.with_state(env, |state, pages| state.take_timer_news(pages)).flatten();
-    if has_any != Some(false) {
-        env.push(Effect::Timers(has_any));
-    }
+    env.push(Effect::Timers(has_any));
 }
 
 fn is_fed(core: &Core, env: &Env) -> bool {

@@ -7,7 +7,7 @@
 //! |---|---|
 //! | an election, as after a restart, a restore or the creation of a chosen name | a voter, which gives no promise |
 //! | a handoff | the transferee, which waits for the catalog of the leader before it |
-//! | the birth of an issued name | the registry, which serves no such node, and the creator, which has an election instead |
+//! | the birth of an issued name | the registry, which serves no such node, the asker, which takes no answer from a newer catalog, and the creator, which has an election instead |
 //! | any of them, before the node froze | a follower, which takes no introduction |
 //!
 //! A message that is refused is dropped, and comes again. A request is handed back, since nothing repeats one that was dropped.
@@ -16,7 +16,7 @@ use edgeward_cluster::{View, may_lack_catalog};
 use edgeward_paxos::{Floor, Message};
 use edgeward_schema::creation::is_birth;
 use edgeward_schema::issued::is_registry;
-use edgeward_schema::{Header, Request};
+use edgeward_schema::{Header, Outcome, Request};
 
 /// Whether the message could give a lead to a node that has yet to hear of a feed.
 #[inline]
@@ -29,10 +29,22 @@ pub(crate) fn would_lead_unaware(header: &Header, message: &Message, view: View)
     }
 }
 
-/// The same for a forwarded request. A relay so learns of the feed first, and its reply shows that.
+/// The same for a forwarded request. A relay so learns of the feed first, and [its reply](would_learn_unaware) shows that.
 #[inline]
 pub(crate) fn would_issue_unaware(header: &Header, request: &Request, view: View) -> bool {
     is_unaware(header, view) && is_registry(request.address.name())
+}
+
+/// The same for a registry's answer. This node would pass the first floor on to its creator with no sign of a newer catalog.
+#[inline]
+pub(crate) fn would_learn_unaware(
+    header: &Header,
+    (request, outcome): (&Request, &Outcome),
+    view: View,
+) -> bool {
+    header.catalog_version > view.catalog().version
+        && is_registry(request.address.name())
+        && matches!(outcome, Outcome::Done(it) if it.result.is_ok())
 }
 
 /// Whether this node may lead the ballot of a first floor, with no election.

@@ -25,12 +25,14 @@ use std::collections::BTreeMap;
 use edgeward_cluster::{Instant, View, ms};
 use edgeward_partition::{NotNow, RequestKey, feeder};
 use edgeward_paxos::PartitionId;
+use edgeward_schema::edition::public_name;
 use edgeward_schema::feed::{Batch, Poll};
 use edgeward_schema::{Answer, Descriptor, Failure, Health, Response};
 use edgeward_store::feed::{Backlog, GroupId, Update};
 
 use backlogs::Backlogs;
 use cover::Cover;
+pub(crate) use cover::Unled;
 use effort::Effort;
 use group::Group;
 use timers::Timers;
@@ -124,8 +126,20 @@ impl Feeds {
             }
         }
         let lease = ms(poll.lease_ms.into());
-        let covers = if lease.is_zero() { self.cover.nodes(feed, view) } else { Vec::new() };
+        let covers = if lease.is_zero() { self.cover.for_feed(feed, view) } else { Vec::new() };
         group.on_poll((key, poll.consumer, lease), (feed, &self.backlogs), covers, traffic, view);
+    }
+
+    /// The same for a worker's.
+    pub(crate) fn on_workers_poll(
+        &mut self,
+        key: RequestKey,
+        (edition, poll): (&str, Poll),
+        traffic: &mut Traffic,
+        view: View,
+    ) {
+        let covers = (poll.lease_ms == 0).then(|| self.cover.nodes(public_name(edition), view));
+        self.timers.on_poll(key, (edition, poll), covers, traffic, view);
     }
 
     /// The partition of the same name in an earlier edition has said whether it has anything left for a group.
@@ -179,14 +193,14 @@ impl Feeds {
 
     pub(crate) fn on_tick(
         &mut self,
-        are_all_led: bool,
+        unled: Option<Unled>,
         partitions: &mut Partitions,
         traffic: &mut Traffic,
         view: View,
     ) {
         self.follow_catalog(view);
         let is_sound = view.health() != Health::Unwell && !partitions.disk().is_untrusted();
-        self.cover.on_tick(are_all_led && is_sound, view);
+        self.cover.on_tick(unled.filter(|_| is_sound), view);
         if !is_sound {
             return;
         }

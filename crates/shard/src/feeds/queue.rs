@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
-use edgeward_cluster::{Instant, View, ms};
+use edgeward_cluster::{Instant, SETTLING_GRACE, View, ms};
 use edgeward_partition::{Claim, NotNow, RequestKey, WATCH_WAIT, feeder};
 use edgeward_paxos::PartitionId;
 use edgeward_schema::feed::{Batch, MAX_TIMERS_LENT, Take, Taken};
@@ -57,7 +57,8 @@ pub(super) struct Queue {
 #[derive(Default)]
 struct Entry {
     is_ready: bool,
-    is_reading: bool,
+    /// Why the last look failed.
+    obstacle: Option<NotNow>,
     next_ms: Option<u64>,
     pause_ends: Option<Instant>,
     leases: Leases,
@@ -85,13 +86,37 @@ struct Waiter {
 }
 
 impl Queue {
-    pub(super) fn new(name: &str) -> Self {
-        Self { name: name.into(), unread: Unread::all(), ..Self::default() }
+    pub(super) fn new(name: &str, misses_until: Instant) -> Self {
+        Self { name: name.into(), unread: Unread::all(misses_until), ..Self::default() }
     }
 
     /// `None` while a worker waits.
     pub(super) fn unused_since(&self) -> Option<Instant> {
         (self.polls.is_empty() && self.answers.is_empty()).then_some(self.polled_at)
+    }
+
+    /// Whether a timer may be due that no worker has been given.
+    pub(super) fn may_have_due(&self, view: View) -> bool {
+        let mut paused = self.by_pause.iter().take_while(|it| it.0 <= view.now() + PAUSE);
+        !(self.ready.is_empty() && self.unread.is_empty())
+            || self.by_time.first().is_some_and(|it| it.0 <= reached_ms(view))
+            || paused.any(|(at, id)| *at <= view.now() || self.entries[id].obstacle.is_some())
+            || self.polls.iter().chain(&self.answers).any(|it| !it.loan.keys.is_empty())
+    }
+
+    /// A holder is led here no more.
+    pub(super) fn on_left(&mut self, id: PartitionId, view: View) {
+        let soon_ms = reached_ms(view) + SETTLING_GRACE.as_millis() as u64;
+        let is_due = |it: &Entry| {
+            it.is_ready || it.pause_ends.is_some() || it.next_ms.is_some_and(|it| it <= soon_ms)
+        };
+        if !self.unread.is_empty() || self.entries.get(&id).is_some_and(is_due) {
+            self.unread.miss_until(view.now() + SETTLING_GRACE);
+        }
+    }
+
+    pub(super) fn misses_any(&self, now: Instant) -> bool {
+        self.unread.misses_any(now)
     }
 
     pub(super) fn memory(&self) -> usize {
@@ -134,6 +159,7 @@ impl Queue {
     }
 
     /// The worker has no use any more for its earlier polls, or for a loan that it does not name.
+    /// A poll with no lease is left for the caller to answer.
     pub(super) fn on_poll(
         &mut self,
         (key, worker, lease_ms): (RequestKey, u64, u32),
@@ -147,9 +173,7 @@ impl Queue {
         for earlier in self.drop_polls(|it| it.worker == worker) {
             answer(earlier, Taken::default(), traffic, view);
         }
-        if lease_ms == 0 {
-            answer(key, Taken::default(), traffic, view);
-        } else if let Some(pending) = traffic.requests().get(key) {
+        if let Some(pending) = traffic.requests().get(key).filter(|_| lease_ms > 0) {
             let until = view.now() + WATCH_WAIT.min((pending.deadline() - view.now()) * 3 / 4);
             let room = ((take.limit as usize).clamp(1, MAX_TIMERS_LENT), ANSWER_BYTES);
             let (lease, (taken, loan, claims)) = (ms(lease_ms.into()), Default::default());
@@ -165,7 +189,8 @@ impl Queue {
         traffic: &mut Traffic,
         view: View,
     ) {
-        let is_awaited = self.entries.get(&id).is_some_and(|it| it.is_reading);
+        let is_awaited =
+            self.entries.get(&id).is_some_and(|it| it.obstacle == Some(NotNow::Reading));
         if is_awaited && !self.polls.is_empty() && effort.may_use_pages(view.now()) {
             self.look_at(id, (holders, effort), partitions, traffic, view).ok();
         }
@@ -284,7 +309,7 @@ impl Queue {
                 Some(leader.timers(search, env).map(|read| (leader.party().name, read)))
             })
         });
-        entry.is_reading = matches!(found, Some(Err(NotNow::Reading)));
+        entry.obstacle = found.as_ref().and_then(|it| it.as_ref().err().copied());
         match found {
             Some(Ok((name, read))) if read.0.has_any => {
                 let seen = read.0.due.len();
@@ -385,6 +410,10 @@ fn reached_ms(view: View) -> u64 {
 }
 
 pub(super) fn answer(key: RequestKey, taken: Taken, traffic: &mut Traffic, view: View) {
-    let batch = Answer::Fed(Box::new(Batch { waiting: Some(0), taken, ..Batch::default() }));
+    reply(key, Batch { waiting: Some(0), taken, ..Batch::default() }, traffic, view);
+}
+
+pub(super) fn reply(key: RequestKey, batch: Batch, traffic: &mut Traffic, view: View) {
+    let batch = Answer::Fed(Box::new(batch));
     traffic.finish(key, Response { leader: Some(view.me().node), ..Response::of(Ok(batch)) }, view);
 }

@@ -5,14 +5,15 @@
 
 use std::collections::BTreeMap;
 
-use edgeward_cluster::View;
+use edgeward_cluster::{Instant, SETTLING_GRACE, View};
 use edgeward_partition::RequestKey;
 use edgeward_paxos::PartitionId;
 use edgeward_schema::Descriptor;
-use edgeward_schema::feed::{MAX_QUEUES, Poll, Taken};
+use edgeward_schema::feed::{Batch, MAX_QUEUES, Poll, Taken};
+use edgeward_topology::NodeId;
 
 use super::effort::Effort;
-use super::queue::{Queue, answer};
+use super::queue::{Queue, answer, reply};
 use super::unread::Holders;
 use crate::partitions::Partitions;
 use crate::traffic::Traffic;
@@ -27,6 +28,8 @@ pub(crate) struct Timers {
 struct Edition {
     holders: Holders,
     queues: BTreeMap<String, Queue>,
+    /// Until then a holder that has left may have no leader. A new queue cannot know what it held.
+    misses_until: Instant,
 }
 
 impl Timers {
@@ -36,11 +39,16 @@ impl Timers {
         id: PartitionId,
         has_any: Option<bool>,
         partitions: &Partitions,
+        view: View,
     ) {
-        let partition = partitions.table().get(id).filter(|_| has_any != Some(false));
-        let Some(partition) = partition else {
-            for Edition { holders, queues } in self.editions.values_mut() {
-                holders.remove(id);
+        let found = partitions.table().get(id);
+        let Some(partition) = found.filter(|_| has_any != Some(false)) else {
+            let has_left = !found.is_some_and(|it| it.is_leading());
+            for Edition { holders, queues, misses_until } in self.editions.values_mut() {
+                if holders.remove(id) && has_left {
+                    *misses_until = view.now() + SETTLING_GRACE;
+                    queues.values_mut().for_each(|it| it.on_left(id, view));
+                }
                 queues.values_mut().for_each(|it| it.forget(id));
             }
             return;
@@ -51,16 +59,17 @@ impl Timers {
         edition.queues.values_mut().for_each(|it| it.on_news((id, stamp), has_any.is_some()));
     }
 
-    /// A worker's request has reached the node that it is for.
-    pub(crate) fn on_poll(
+    /// A worker's request has reached the node that it is for. One with no lease comes with whom that `covers`.
+    pub(super) fn on_poll(
         &mut self,
         key: RequestKey,
         (edition, poll): (&str, Poll),
+        covers: Option<Vec<NodeId>>,
         traffic: &mut Traffic,
         view: View,
     ) {
-        let (queues, take) =
-            (&mut self.edition(edition).queues, poll.take.expect("it is a worker's"));
+        let (Edition { holders, queues, misses_until }, take) =
+            (self.edition(edition), poll.take.expect("it is a worker's"));
         if queues.len() == MAX_QUEUES && !queues.contains_key(&take.queue) {
             let unused =
                 queues.iter().filter_map(|(name, it)| Some((it.unused_since()?, name))).min();
@@ -69,8 +78,15 @@ impl Timers {
             };
             queues.remove(&name);
         }
-        let queue = queues.entry(take.queue.clone()).or_insert_with(|| Queue::new(&take.queue));
+        let queue = queues
+            .entry(take.queue.clone())
+            .or_insert_with(|| Queue::new(&take.queue, *misses_until));
         queue.on_poll((key, poll.consumer, poll.lease_ms), &take, traffic, view);
+        if let Some(mut covers) = covers {
+            covers.retain(|_| !queue.misses_any(view.now()));
+            let waiting = Some(u32::from(!holders.is_empty() && queue.may_have_due(view)));
+            reply(key, Batch { waiting, covers, ..Batch::default() }, traffic, view);
+        }
     }
 
     /// Some pages are at hand only now.
@@ -81,7 +97,7 @@ impl Timers {
         traffic: &mut Traffic,
         view: View,
     ) {
-        for Edition { holders, queues } in self.editions.values_mut() {
+        for Edition { holders, queues, .. } in self.editions.values_mut() {
             queues.values_mut().for_each(|it| {
                 it.on_pages_read(id, (holders, &mut self.effort), partitions, traffic, view);
             });
@@ -109,14 +125,16 @@ impl Timers {
             it.queues.keys().map(|queue| (edition.clone(), queue.clone()))
         });
         for (edition, name) in self.effort.in_turn(names) {
-            let Edition { holders, queues } =
+            let Edition { holders, queues, .. } =
                 self.editions.get_mut(&edition).expect("none has gone");
             let queue = queues.get_mut(&name).expect("none has gone");
             if !queue.on_tick((holders, &mut self.effort), partitions, traffic, view) {
                 queues.remove(&name);
             }
         }
-        self.editions.retain(|_, it| !it.holders.is_empty() || !it.queues.is_empty());
+        self.editions.retain(|_, it| {
+            !it.holders.is_empty() || !it.queues.is_empty() || view.now() < it.misses_until
+        });
     }
 
     pub(super) fn memory(&self) -> usize {

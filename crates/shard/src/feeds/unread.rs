@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound::{Excluded, Unbounded};
 
+use edgeward_cluster::Instant;
 use edgeward_paxos::PartitionId;
 
 use super::memory::{map_bytes, set_bytes};
@@ -28,8 +29,9 @@ impl Holders {
         self.last_stamp
     }
 
-    pub(super) fn remove(&mut self, id: PartitionId) {
-        self.stamps.remove(&id);
+    /// Returns whether it was one.
+    pub(super) fn remove(&mut self, id: PartitionId) -> bool {
+        self.stamps.remove(&id).is_some()
     }
 
     pub(super) fn is_empty(&self) -> bool {
@@ -52,11 +54,25 @@ pub(super) struct Unread {
     /// The stamp from which the next sweep must give them.
     missed_from: Option<u64>,
     is_sweeps_turn: bool,
+    /// Until then one that has left with a timer due may have no leader, and no census say so.
+    misses_until: Instant,
 }
 
 impl Unread {
-    pub(super) fn all() -> Self {
-        Self { missed_from: Some(0), ..Self::default() }
+    pub(super) fn all(misses_until: Instant) -> Self {
+        Self { missed_from: Some(0), misses_until, ..Self::default() }
+    }
+
+    pub(super) fn miss_until(&mut self, until: Instant) {
+        self.misses_until = until;
+    }
+
+    pub(super) fn misses_any(&self, now: Instant) -> bool {
+        now < self.misses_until
+    }
+
+    pub(super) fn is_empty(&self) -> bool {
+        self.listed.is_empty() && self.sweep.is_none() && self.missed_from.is_none()
     }
 
     pub(super) fn add(&mut self, id: PartitionId, stamp: u64) {

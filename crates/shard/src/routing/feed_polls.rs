@@ -27,7 +27,7 @@ pub(super) fn route(key: RequestKey, feeds: &mut Feeds, traffic: &mut Traffic, v
     if node == view.me().node {
         let (edition, poll) = (pending.request().address.keyspace().clone(), (**poll).clone());
         match poll.take {
-            Some(_) => feeds.timers().on_poll(key, (&edition, poll), traffic, view),
+            Some(_) => feeds.on_workers_poll(key, (&edition, poll), traffic, view),
             None => feeds.on_poll(key, (public_name(&edition), poll), traffic, view),
         }
     } else if pending.may_forward()

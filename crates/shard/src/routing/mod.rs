@@ -32,8 +32,8 @@ use edgeward_partition::{DirectoryTask, Input, Partition, RequestKey};
 use edgeward_paxos::PartitionId;
 use edgeward_schema::issued::IssuedName;
 use edgeward_schema::{
-    Address, Answer, Descriptor, Failure, Fate, Hint, Operation, Outcome, Reply, Request, Response,
-    SYSTEM_KEYSPACE, Stage,
+    Address, Answer, Descriptor, Failure, Fate, Header, Hint, Operation, Outcome, Reply, Request,
+    Response, SYSTEM_KEYSPACE, Stage,
 };
 use edgeward_topology::NodeId;
 use rustc_hash::FxHashMap;
@@ -48,7 +48,7 @@ use locator::Locator;
 use recheck::Recheck;
 use sweeps::Sweeps;
 
-use crate::feeds::Feeds;
+use crate::feeds::{Feeds, gate};
 use crate::partitions::{Index, Partitions, lists_others};
 use crate::requests::{DirectoryRequest, PendingRequest, Place, Requests};
 use crate::trades::{Trades, distort};
@@ -192,7 +192,7 @@ impl Router {
 
     pub(crate) fn on_reply(
         &mut self,
-        from: NodeId,
+        header: &Header,
         reply: Reply,
         traffic: &mut Traffic,
         view: View,
@@ -200,8 +200,16 @@ impl Router {
         let key = RequestKey::from(KeyData::from_ffi(reply.request_key));
         let pending = traffic.requests_mut().get_mut(key).filter(|_| reply.run_id == self.run_id);
         let Some(pending) = pending else { return };
+        let (id, is_latest) =
+            (pending.partition(), pending.forwarded_to() == Some(header.from.node));
+        // It is as if the reply had been lost.
+        if gate::would_learn_unaware(header, (pending.request(), &reply.outcome), view) {
+            if is_latest {
+                pending.set_place(Place::Resting { until: view.now() });
+            }
+            return;
+        }
         pending.doubts_mut().on_reply(&reply.outcome);
-        let (id, is_latest) = (pending.partition(), pending.forwarded_to() == Some(from));
         let is_answer = matches!(&reply.outcome, Outcome::Done(it) if it.result.as_ref().err().is_none_or(is_final));
         if is_latest || is_answer {
             pending.stage_timer().on_reply(&reply.timing, is_answer, view.now());
@@ -297,7 +305,9 @@ impl Router {
                     ForRouter::Directory(kind, id, Response { result, .. }) => {
                         self.on_directory_response(kind, id, result, partitions, traffic, view);
                     }
-                    ForRouter::Timers(id, it) => self.feeds.timers().on_news(id, it, partitions),
+                    ForRouter::Timers(id, it) => {
+                        self.feeds.timers().on_news(id, it, partitions, view);
+                    }
                     ForRouter::Confirmed(id) => {
                         self.feeds.on_confirmed(id, partitions, traffic, view);
                     }

@@ -2,7 +2,7 @@
 
 use edgeward_node::feed::Poll;
 use edgeward_node::{Address, Answer, Operation};
-use edgeward_sim::{Ambush, Blow, Cluster, Harm, Plan, Step, Violation, Way};
+use edgeward_sim::{Ambush, Blow, Cluster, Harm, Nodes, Plan, Step, Violation, Way};
 use edgeward_store::{Read, Version};
 use edgeward_topology::{NodeId, Tolerance, ZoneId};
 
@@ -12,7 +12,11 @@ const HOME: ZoneId = ZoneId(0);
 
 /// The first zone has a registry, and partition 0.
 fn start() -> Result<Cluster, Violation> {
-    let mut plan = Plan::calm([3, 3, 1], &[LOCAL]);
+    start_in([3, 3, 1])
+}
+
+fn start_in(shape: [usize; 3]) -> Result<Cluster, Violation> {
+    let mut plan = Plan::calm(shape, &[LOCAL]);
     plan.settings.placement.follow = false;
     let mut cluster = Cluster::start(plan)?;
     cluster.await_catching_up()?;
@@ -88,6 +92,38 @@ fn so_does_the_second_write_of_one_whose_first_ballot_it_had_begun() -> Result<(
         mend_links(&mut cluster, lag_ms);
         cluster.try_put(AWAY, partition)?.expect("its links are back");
         assert_eq!(fed(&mut cluster)?, 1, "with a lag of {lag_ms} ms");
+    }
+    Ok(())
+}
+
+/// The asked node shares its site with the creator. It reaches the registry only through a third node, which has just
+/// thawed. Its question for that one's catalog is lost.
+#[test]
+fn so_does_a_match_whose_creator_and_relay_were_away_too() -> Result<(), Violation> {
+    for (issue_ms, mended_ms) in [(25, 50), (25, 140), (65, 180)] {
+        let (asked, creator, relay) = (NodeId(7), NodeId(6), AWAY);
+        let mut cluster = start_in([3, 4, 2])?;
+        cluster.issue(LOCAL, asked, 600_000)?;
+        let site = Nodes::from(asked) | creator;
+        let rest = cluster.all() - site - relay;
+        cluster.inflict(Harm::Pause.on(relay));
+        cluster.isolate(relay);
+        cluster.inflict(Harm::Cut(rest, Way::Both).on(site));
+        add_group(&mut cluster)?;
+        cluster.heal();
+        cluster.inflict_for(Harm::Cut(rest, Way::Both).on(site), 1500);
+        cluster.inflict_for(Harm::Cut(rest, Way::Both).on(relay), mended_ms);
+        cluster.inflict_for(Harm::Cut(relay.into(), Way::Both).on(creator), 1500);
+        cluster.wait(issue_ms)?;
+        let calls = [(); 10].map(|()| {
+            let (partition, issue) = cluster.draw_issue(LOCAL, asked, 600_000);
+            let address = cluster.address(partition).clone();
+            cluster.begin_asking(None, asked, &address, issue)
+        });
+        cluster.wait(15)?;
+        cluster.inflict_for(Harm::Cut(relay.into(), Way::Out).on(asked), 300);
+        assert_eq!(fed(&mut cluster)?, calls.len(), "with links mended after {mended_ms} ms");
+        assert!(calls.iter().all(|it| matches!(cluster.answer_to(*it), Some(Ok(_)))));
     }
     Ok(())
 }

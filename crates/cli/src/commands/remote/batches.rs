@@ -1,17 +1,17 @@
 //! Prints a feed's records or a queue's timers, until Ctrl-C or until none come.
 //!
-//! **A time without batches proves idleness only if every partition served throughout.** A partition that serves at its
-//! end may have just come back, so it counts only if all nodes answered at its start too, and none has anything.
-//! Otherwise it takes a longer one, throughout which the same nodes are silent.
+//! **A time without batches proves idleness only if every partition has a leader, and no leader has anything.** Each node
+//! says both, at its start and its end. If one cannot vouch for the first, the partitions are asked themselves.
+//! Beside a node that was away it takes a longer time, throughout which the same nodes are silent.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
 use edgeward_backup::{Admin, Pace, find_unserved};
 use edgeward_client::api::topology::Zone;
-use edgeward_client::api::{Keyspace, json};
+use edgeward_client::api::{FeedResponse, Keyspace, json};
 use edgeward_client::{BoxFuture, Client, Error};
 use tokio::sync::oneshot;
 use tokio::time::sleep;
@@ -25,9 +25,9 @@ const BETWEEN_BATCHES: Duration = Duration::from_millis(200);
 /// Enough for an election, and for the lease of a batch that a returning node gave to an abandoned poll.
 const SETTLING: Duration = Duration::from_secs(12);
 
-/// Asks a consumer's nodes, and gives each with how many of its partitions wait, unless it does not answer.
+/// Asks a consumer's nodes, and gives each with its backlog.
 pub(super) type RollCall =
-    Box<dyn Fn() -> BoxFuture<'static, Vec<(u32, Option<u32>)>> + Send + Sync>;
+    Box<dyn Fn() -> BoxFuture<'static, Vec<(u32, FeedResponse)>> + Send + Sync>;
 
 pub(super) struct Printer {
     client: Client,
@@ -78,17 +78,40 @@ impl Printer {
 /// What a consumer's nodes said at one time.
 struct Roll {
     silent: Vec<u32>,
-    /// Whether a node has something, may have come back while it was asked, or may have yet to be succeeded.
-    is_restless: bool,
+    /// Whether a node may have come back while it was asked, or may have yet to be succeeded.
+    was_away: bool,
+    /// Whether a partition may have no leader. With nothing waiting, a lag is that of one which has just left.
+    has_doubts: bool,
+    /// A node that may have something.
+    waiting: Option<u32>,
 }
 
 impl Roll {
-    async fn take(call: &RollCall) -> Self {
+    async fn take(call: &RollCall, client: &Client) -> Self {
         let (asked, answers) = (Instant::now(), call().await);
-        let silent = Vec::from_iter(answers.iter().filter(|it| it.1.is_none()).map(|it| it.0));
-        let was_away = !silent.is_empty() || asked.elapsed() > PROMPT;
-        Self { silent, is_restless: was_away || answers.iter().any(|it| it.1 > Some(0)) }
+        let (mut heard, silent): (BTreeMap<_, _>, BTreeMap<_, _>) =
+            answers.into_iter().partition(|it| it.1.waiting_partitions.is_some());
+        for node in
+            Vec::from_iter(client.topology().zones.iter().flat_map(|it| left_out(it, &heard)))
+        {
+            heard.remove(&node);
+        }
+        Self {
+            was_away: !silent.is_empty() || asked.elapsed() > PROMPT,
+            silent: silent.into_keys().collect(),
+            has_doubts: heard.iter().any(|(node, it)| !it.covers.contains(node) || it.lag_ms > 0),
+            waiting: heard.iter().find(|it| it.1.waiting_partitions > Some(0)).map(|it| *it.0),
+        }
     }
+}
+
+/// The nodes that answer, but in whose place most of the zone leads. What they think they have is out of date.
+fn left_out(zone: &Zone, heard: &BTreeMap<u32, FeedResponse>) -> Vec<u32> {
+    let nodes = zone.sites.iter().flat_map(|it| &it.nodes).map(|it| it.id);
+    let (sure, unsure): (Vec<_>, Vec<_>) =
+        nodes.filter(|it| heard.contains_key(it)).partition(|it| heard[it].covers.contains(it));
+    let is_covered = |node| sure.iter().all(|it| heard[it].covers.contains(node));
+    if sure.len() > unsure.len() && unsure.iter().all(is_covered) { unsure } else { Vec::new() }
 }
 
 /// Ends after a `period` in which a consumer would have got whatever there is.
@@ -100,26 +123,57 @@ async fn until_idle(
 ) -> Result<()> {
     let first = async {
         sleep(BETWEEN_BATCHES).await;
-        Roll::take(call).await
+        Roll::take(call, client).await
     };
     let ((), mut before) = tokio::join!(sleep(period), first);
-    let mut has_settled = false;
+    // `unserved` is what the partitions said, if they were asked just before.
+    let (mut has_settled, mut unserved, mut since) = (false, None, None);
     loop {
         client.until_served().await?;
-        let mut after = Roll::take(call).await;
-        check_zones(client, scope, &after.silent).await?;
+        let mut after = Roll::take(call, client).await;
+        if since.is_none() {
+            check_zones(client, scope, &after.silent).await?;
+        }
         let mut is_steady = after.silent == before.silent;
         if !after.silent.is_empty() {
-            after = Roll::take(call).await;
+            after = Roll::take(call, client).await;
             is_steady &= after.silent == before.silent;
         }
-        // What still waits after that is another consumer's.
-        if is_steady && (has_settled || !(before.is_restless || after.is_restless)) {
-            return Ok(());
+        if !is_steady || !has_settled && (before.was_away || after.was_away) {
+            sleep(SETTLING).await;
+            (before, has_settled, unserved, since) = (after, true, None, None);
+            continue;
         }
-        sleep(SETTLING).await;
-        (before, has_settled) = (after, true);
+        let since = *since.get_or_insert_with(Instant::now);
+        let why = match (before.waiting.or(after.waiting), unserved.take()) {
+            (Some(node), _) => Some(format!("n{node} cannot give it, or another consumer has it")),
+            (None, Some(None)) => return Ok(()),
+            _ if !before.has_doubts && !after.has_doubts => return Ok(()),
+            (None, Some(why)) => why,
+            (None, None) if after.has_doubts => {
+                unserved = Some(why_unserved(client, scope).await);
+                None
+            }
+            (None, None) => None,
+        };
+        if let Some(why) = why.filter(|_| since.elapsed() > SETTLING) {
+            bail!("nothing has come, but more may wait: {why}");
+        }
+        sleep(BETWEEN_BATCHES).await;
+        before = after;
     }
+}
+
+/// Asks each partition. `None` if all serve.
+async fn why_unserved(client: &Client, (keyspace, zones): (&str, &[String])) -> Option<String> {
+    match find_unserved(&hurried(client), keyspace, zones).await {
+        Ok(name) => Some(format!("{keyspace}/{} does not serve", printable(&name?))),
+        Err(error) => Some(error.to_string()),
+    }
+}
+
+fn hurried(client: &Client) -> Admin {
+    Admin::new(client.clone(), Pace::default(), |_, _| {}).in_a_hurry()
 }
 
 /// Fails if a partition does not serve. They are asked only if more is `silent` than the keyspace survives.
@@ -133,8 +187,7 @@ async fn check_zones(
     }
     let settings = client.keyspaces().await?.into_iter().find(|it| it.name == keyspace);
     let Keyspace { zones: allowed, f_d, f_z, .. } = settings.unwrap_or_default();
-    let admin = Admin::new(client.clone(), Pace::default(), |_, _| {}).in_a_hurry();
-    let (given_up, topology) = (admin.given_up_zones(keyspace).await?, client.topology());
+    let (given_up, topology) = (hurried(client).given_up_zones(keyspace).await?, client.topology());
     let counts = |it| (allowed.is_empty() || allowed.contains(it)) && !given_up.contains(it);
     let zones = topology.zones.iter().filter(|it| has_failed(it, silent, f_d) && counts(&it.name));
     let zones = Vec::from_iter(zones);
@@ -148,11 +201,8 @@ async fn check_zones(
     let why = if !named.is_empty() && f_z > 0 && zones.iter().any(lacks_quorum) {
         "other zones lead its partitions now".to_owned()
     } else {
-        match find_unserved(&admin, keyspace, named).await {
-            Ok(None) => return Ok(()),
-            Ok(Some(name)) => format!("{keyspace}/{} does not serve", printable(&name)),
-            Err(error) => error.to_string(),
-        }
+        let Some(why) = why_unserved(client, (keyspace, named)).await else { return Ok(()) };
+        why
     };
     let zones = Vec::from_iter(zones.iter().map(|it| it.name.as_str())).join(" or ");
     bail!("no node of zone {zones} answers, or too few do, so more may wait there: {why}")
