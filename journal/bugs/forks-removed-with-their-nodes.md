@@ -34,10 +34,19 @@ The operator's word has accepted that loss already, and `remove` deletes nothing
 
 ## A fork that was found while the root was down
 
-**This is open.** A tester showed it on real nodes, in two runs of two. We have made no attempt, and the proof above does not cover it.
+**Who found it.** A tester, on real nodes, in two runs of two.
 
 **How it showed.** A node returned with true copies after a wrong vouch, and `forks list` showed them. It stopped 7 s later, and the operator vouched again. `drain` and `remove` then called it safe, and exited with 0.
 
 **Cause.** Its return also showed that the vouched disks were old, so the root stopped serving. The node could not put its word in the catalog, which is all that a drain reads of a silent node.
 
-**What to try.** Have its peers keep that word, from its heartbeat or its status, and record it once the root serves.
+**Fix.** If the root has not taken the word within half a second, the node gives it to four others, in as many zones as it can, and repeats that with each attempt.
+They record it once the root serves. Until then each shows it in its status, which a drain reads, and keeps it as an empty file, since `disk adopt` may restart them all.
+
+A bit in each heartbeat would have reached only the peers that monitor the node, and had every one of them write the catalog. It would also have changed every frame.
+
+**Tests.** `so_is_one_that_had_its_forks_only_while_the_root_was_down`, which also restarts the holders. The tester's script now ends with a refusal.
+
+**Cost.** One more call between nodes, from level 5 on. A holder that was down may record a word that is stale. Its node corrects that, or else the drain needs `--accept-loss` again.
+
+**What is left.** A node that reaches no other, or whose holders all fall silent too, is like one that [was silent before](#a-node-that-was-silent-before-its-drain): no node that answers has heard anything.

@@ -1,5 +1,6 @@
 //! The channel from client connections to the node, and the node's state that they may read.
 
+use std::collections::BTreeSet;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU32, AtomicU64};
 use std::sync::{Arc, Mutex};
@@ -122,6 +123,7 @@ pub(crate) struct Shared {
     /// As of the node's last turn, and when its next is due.
     lateness: Mutex<(Lateness, u64)>,
     terms: Mutex<Option<Terms>>,
+    unrecorded_forks: watch::Sender<BTreeSet<NodeId>>,
     /// Takes the reads that may be old. The connections' quotas bound it.
     nearby: mpsc::UnboundedSender<Submission>,
     /// Its other end, until a task serves it.
@@ -148,6 +150,7 @@ impl NodeHandle {
             catalog_changed_us: AtomicU64::new(edgeward_link::now_us()),
             status: watch::Sender::new(None),
             stopping: watch::Sender::new(false),
+            unrecorded_forks: watch::Sender::default(),
             is_cut_off: AtomicBool::new(false),
             cut_off_changes: watch::Sender::new(()),
             ready: AtomicBool::new(false),
@@ -294,6 +297,11 @@ impl NodeHandle {
     /// Whether the node is serving, on a disk that works and has room.
     pub fn is_ready(&self) -> bool {
         self.shared.ready.load(Relaxed) && self.shared.metrics.disk_low.get() == 0
+    }
+
+    /// The nodes that have told this one of their forks, until it has recorded that.
+    pub(crate) fn unrecorded_forks(&self) -> &watch::Sender<BTreeSet<NodeId>> {
+        &self.shared.unrecorded_forks
     }
 
     /// `None` without TLS.

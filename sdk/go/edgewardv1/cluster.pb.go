@@ -207,7 +207,7 @@ func (x NodeStatus_Phase) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use NodeStatus_Phase.Descriptor instead.
 func (NodeStatus_Phase) EnumDescriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{25, 0}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{27, 0}
 }
 
 // Whose it is.
@@ -262,7 +262,7 @@ func (x NodeStatus_Certificate_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use NodeStatus_Certificate_Kind.Descriptor instead.
 func (NodeStatus_Certificate_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{25, 1, 0}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{27, 1, 0}
 }
 
 // A node goes through these in order, except that a drain can be called off.
@@ -315,7 +315,7 @@ func (x SetNodeStateRequest_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use SetNodeStateRequest_State.Descriptor instead.
 func (SetNodeStateRequest_State) EnumDescriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{32, 0}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{34, 0}
 }
 
 // What may be read of a node's own copy.
@@ -368,7 +368,7 @@ func (x ExportPartitionRequest_Part) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ExportPartitionRequest_Part.Descriptor instead.
 func (ExportPartitionRequest_Part) EnumDescriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{45, 0}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{47, 0}
 }
 
 // How far it has come.
@@ -422,7 +422,7 @@ func (x Editions_Stage) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Editions_Stage.Descriptor instead.
 func (Editions_Stage) EnumDescriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{58, 0}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{60, 0}
 }
 
 // In their order.
@@ -482,7 +482,7 @@ func (x AdvanceEditionsRequest_Step) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use AdvanceEditionsRequest_Step.Descriptor instead.
 func (AdvanceEditionsRequest_Step) EnumDescriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{59, 0}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{61, 0}
 }
 
 // What the restore may take the place of. Each includes those before it.
@@ -535,7 +535,7 @@ func (x RestorePartitionRequest_Replaces) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use RestorePartitionRequest_Replaces.Descriptor instead.
 func (RestorePartitionRequest_Replaces) EnumDescriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{64, 0}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{66, 0}
 }
 
 // What else keeps the restore out. The partition checks that in its own log, with the first part.
@@ -592,7 +592,7 @@ func (x RestorePartitionRequest_Guard) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use RestorePartitionRequest_Guard.Descriptor instead.
 func (RestorePartitionRequest_Guard) EnumDescriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{64, 1}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{66, 1}
 }
 
 // One of these.
@@ -661,7 +661,7 @@ func (x RestorePartitionResponse_Outcome) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use RestorePartitionResponse_Outcome.Descriptor instead.
 func (RestorePartitionResponse_Outcome) EnumDescriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{66, 0}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{68, 0}
 }
 
 // What a replica knows of the state that it has stored.
@@ -714,7 +714,7 @@ func (x InspectPartitionsResponse_Health) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use InspectPartitionsResponse_Health.Descriptor instead.
 func (InspectPartitionsResponse_Health) EnumDescriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{75, 0}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{77, 0}
 }
 
 // Asks for the topology.
@@ -2166,6 +2166,88 @@ func (x *OpenSuccessorResponse) GetKey() []byte {
 	return nil
 }
 
+// Names the node that calls.
+type NoteForksRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Node          uint32                 `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NoteForksRequest) Reset() {
+	*x = NoteForksRequest{}
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NoteForksRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NoteForksRequest) ProtoMessage() {}
+
+func (x *NoteForksRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NoteForksRequest.ProtoReflect.Descriptor instead.
+func (*NoteForksRequest) Descriptor() ([]byte, []int) {
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *NoteForksRequest) GetNode() uint32 {
+	if x != nil {
+		return x.Node
+	}
+	return 0
+}
+
+// The node has the word.
+type NoteForksResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NoteForksResponse) Reset() {
+	*x = NoteForksResponse{}
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NoteForksResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NoteForksResponse) ProtoMessage() {}
+
+func (x *NoteForksResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NoteForksResponse.ProtoReflect.Descriptor instead.
+func (*NoteForksResponse) Descriptor() ([]byte, []int) {
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{25}
+}
+
 // Asks a node how it is doing.
 type GetStatusRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2175,7 +2257,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[24]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2187,7 +2269,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[24]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2200,7 +2282,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{24}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{26}
 }
 
 // A node's view of itself and its surroundings.
@@ -2248,13 +2330,15 @@ type NodeStatus struct {
 	AwaitedMembers []uint32 `protobuf:"varint,50,rep,packed,name=awaited_members,json=awaitedMembers,proto3" json:"awaited_members,omitempty"`
 	// The same of its keepers.
 	AwaitedKeepers []uint32 `protobuf:"varint,51,rep,packed,name=awaited_keepers,json=awaitedKeepers,proto3" json:"awaited_keepers,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The nodes that have told it of their forks, which the catalog may not have yet.
+	UnrecordedForks []uint32 `protobuf:"varint,60,rep,packed,name=unrecorded_forks,json=unrecordedForks,proto3" json:"unrecorded_forks,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[25]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2266,7 +2350,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[25]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2279,7 +2363,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{25}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *NodeStatus) GetNode() uint32 {
@@ -2457,6 +2541,13 @@ func (x *NodeStatus) GetAwaitedKeepers() []uint32 {
 	return nil
 }
 
+func (x *NodeStatus) GetUnrecordedForks() []uint32 {
+	if x != nil {
+		return x.UnrecordedForks
+	}
+	return nil
+}
+
 // What a node holds. A second or so old.
 type Stats struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2511,7 +2602,7 @@ type Stats struct {
 
 func (x *Stats) Reset() {
 	*x = Stats{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[26]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2523,7 +2614,7 @@ func (x *Stats) String() string {
 func (*Stats) ProtoMessage() {}
 
 func (x *Stats) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[26]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2536,7 +2627,7 @@ func (x *Stats) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stats.ProtoReflect.Descriptor instead.
 func (*Stats) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{26}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Stats) GetLeading() uint64 {
@@ -2705,7 +2796,7 @@ type Stranded struct {
 
 func (x *Stranded) Reset() {
 	*x = Stranded{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[27]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2717,7 +2808,7 @@ func (x *Stranded) String() string {
 func (*Stranded) ProtoMessage() {}
 
 func (x *Stranded) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[27]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2730,7 +2821,7 @@ func (x *Stranded) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stranded.ProtoReflect.Descriptor instead.
 func (*Stranded) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{27}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Stranded) GetNode() uint32 {
@@ -2781,7 +2872,7 @@ type Totals struct {
 
 func (x *Totals) Reset() {
 	*x = Totals{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[28]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2793,7 +2884,7 @@ func (x *Totals) String() string {
 func (*Totals) ProtoMessage() {}
 
 func (x *Totals) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[28]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2806,7 +2897,7 @@ func (x *Totals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Totals.ProtoReflect.Descriptor instead.
 func (*Totals) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{28}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Totals) GetWrites() uint64 {
@@ -2897,7 +2988,7 @@ type EventCounts struct {
 
 func (x *EventCounts) Reset() {
 	*x = EventCounts{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[29]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2909,7 +3000,7 @@ func (x *EventCounts) String() string {
 func (*EventCounts) ProtoMessage() {}
 
 func (x *EventCounts) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[29]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2922,7 +3013,7 @@ func (x *EventCounts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EventCounts.ProtoReflect.Descriptor instead.
 func (*EventCounts) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{29}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *EventCounts) GetElections() uint64 {
@@ -2990,7 +3081,7 @@ type GetTopologyFileRequest struct {
 
 func (x *GetTopologyFileRequest) Reset() {
 	*x = GetTopologyFileRequest{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[30]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3002,7 +3093,7 @@ func (x *GetTopologyFileRequest) String() string {
 func (*GetTopologyFileRequest) ProtoMessage() {}
 
 func (x *GetTopologyFileRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[30]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3015,7 +3106,7 @@ func (x *GetTopologyFileRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTopologyFileRequest.ProtoReflect.Descriptor instead.
 func (*GetTopologyFileRequest) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{30}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{32}
 }
 
 // A topology as an operator writes it.
@@ -3031,7 +3122,7 @@ type TopologyFile struct {
 
 func (x *TopologyFile) Reset() {
 	*x = TopologyFile{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[31]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3043,7 +3134,7 @@ func (x *TopologyFile) String() string {
 func (*TopologyFile) ProtoMessage() {}
 
 func (x *TopologyFile) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[31]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3056,7 +3147,7 @@ func (x *TopologyFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TopologyFile.ProtoReflect.Descriptor instead.
 func (*TopologyFile) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{31}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *TopologyFile) GetToml() string {
@@ -3086,7 +3177,7 @@ type SetNodeStateRequest struct {
 
 func (x *SetNodeStateRequest) Reset() {
 	*x = SetNodeStateRequest{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[32]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3098,7 +3189,7 @@ func (x *SetNodeStateRequest) String() string {
 func (*SetNodeStateRequest) ProtoMessage() {}
 
 func (x *SetNodeStateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[32]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3111,7 +3202,7 @@ func (x *SetNodeStateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetNodeStateRequest.ProtoReflect.Descriptor instead.
 func (*SetNodeStateRequest) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{32}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *SetNodeStateRequest) GetNodes() []uint32 {
@@ -3147,7 +3238,7 @@ type GetRelianceRequest struct {
 
 func (x *GetRelianceRequest) Reset() {
 	*x = GetRelianceRequest{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[33]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3159,7 +3250,7 @@ func (x *GetRelianceRequest) String() string {
 func (*GetRelianceRequest) ProtoMessage() {}
 
 func (x *GetRelianceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[33]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3172,7 +3263,7 @@ func (x *GetRelianceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRelianceRequest.ProtoReflect.Descriptor instead.
 func (*GetRelianceRequest) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{33}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *GetRelianceRequest) GetNodes() []uint32 {
@@ -3204,7 +3295,7 @@ type Reliance struct {
 
 func (x *Reliance) Reset() {
 	*x = Reliance{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[34]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3216,7 +3307,7 @@ func (x *Reliance) String() string {
 func (*Reliance) ProtoMessage() {}
 
 func (x *Reliance) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[34]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3229,7 +3320,7 @@ func (x *Reliance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reliance.ProtoReflect.Descriptor instead.
 func (*Reliance) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{34}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Reliance) GetLeading() uint64 {
@@ -3264,7 +3355,7 @@ type FinalizeRequest struct {
 
 func (x *FinalizeRequest) Reset() {
 	*x = FinalizeRequest{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[35]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3276,7 +3367,7 @@ func (x *FinalizeRequest) String() string {
 func (*FinalizeRequest) ProtoMessage() {}
 
 func (x *FinalizeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[35]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3289,7 +3380,7 @@ func (x *FinalizeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinalizeRequest.ProtoReflect.Descriptor instead.
 func (*FinalizeRequest) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{35}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *FinalizeRequest) GetForce() bool {
@@ -3312,7 +3403,7 @@ type FinalizeResponse struct {
 
 func (x *FinalizeResponse) Reset() {
 	*x = FinalizeResponse{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[36]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3324,7 +3415,7 @@ func (x *FinalizeResponse) String() string {
 func (*FinalizeResponse) ProtoMessage() {}
 
 func (x *FinalizeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[36]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3337,7 +3428,7 @@ func (x *FinalizeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinalizeResponse.ProtoReflect.Descriptor instead.
 func (*FinalizeResponse) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{36}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *FinalizeResponse) GetPreviousLevel() uint32 {
@@ -3389,7 +3480,7 @@ type ListPartitionsRequest struct {
 
 func (x *ListPartitionsRequest) Reset() {
 	*x = ListPartitionsRequest{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[37]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3401,7 +3492,7 @@ func (x *ListPartitionsRequest) String() string {
 func (*ListPartitionsRequest) ProtoMessage() {}
 
 func (x *ListPartitionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[37]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3414,7 +3505,7 @@ func (x *ListPartitionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPartitionsRequest.ProtoReflect.Descriptor instead.
 func (*ListPartitionsRequest) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{37}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ListPartitionsRequest) GetKeyspace() string {
@@ -3510,7 +3601,7 @@ type ListPartitionsResponse struct {
 
 func (x *ListPartitionsResponse) Reset() {
 	*x = ListPartitionsResponse{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[38]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3522,7 +3613,7 @@ func (x *ListPartitionsResponse) String() string {
 func (*ListPartitionsResponse) ProtoMessage() {}
 
 func (x *ListPartitionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[38]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3535,7 +3626,7 @@ func (x *ListPartitionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPartitionsResponse.ProtoReflect.Descriptor instead.
 func (*ListPartitionsResponse) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{38}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *ListPartitionsResponse) GetEntries() []*ListPartitionsResponse_Entry {
@@ -3634,7 +3725,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[39]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3646,7 +3737,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[39]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3659,7 +3750,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{39}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Member) GetNode() uint32 {
@@ -3696,7 +3787,7 @@ type IdentifyClusterRequest struct {
 
 func (x *IdentifyClusterRequest) Reset() {
 	*x = IdentifyClusterRequest{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[40]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3708,7 +3799,7 @@ func (x *IdentifyClusterRequest) String() string {
 func (*IdentifyClusterRequest) ProtoMessage() {}
 
 func (x *IdentifyClusterRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[40]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3721,7 +3812,7 @@ func (x *IdentifyClusterRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IdentifyClusterRequest.ProtoReflect.Descriptor instead.
 func (*IdentifyClusterRequest) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{40}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *IdentifyClusterRequest) GetKeyspace() string {
@@ -3751,7 +3842,7 @@ type IdentifyClusterResponse struct {
 
 func (x *IdentifyClusterResponse) Reset() {
 	*x = IdentifyClusterResponse{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[41]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3763,7 +3854,7 @@ func (x *IdentifyClusterResponse) String() string {
 func (*IdentifyClusterResponse) ProtoMessage() {}
 
 func (x *IdentifyClusterResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[41]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3776,7 +3867,7 @@ func (x *IdentifyClusterResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IdentifyClusterResponse.ProtoReflect.Descriptor instead.
 func (*IdentifyClusterResponse) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{41}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *IdentifyClusterResponse) GetId() string {
@@ -3812,7 +3903,7 @@ type PartitionSummary struct {
 
 func (x *PartitionSummary) Reset() {
 	*x = PartitionSummary{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[42]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3824,7 +3915,7 @@ func (x *PartitionSummary) String() string {
 func (*PartitionSummary) ProtoMessage() {}
 
 func (x *PartitionSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[42]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3837,7 +3928,7 @@ func (x *PartitionSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionSummary.ProtoReflect.Descriptor instead.
 func (*PartitionSummary) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{42}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *PartitionSummary) GetVersion() uint64 {
@@ -3890,7 +3981,7 @@ type TradeRecord struct {
 
 func (x *TradeRecord) Reset() {
 	*x = TradeRecord{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[43]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3902,7 +3993,7 @@ func (x *TradeRecord) String() string {
 func (*TradeRecord) ProtoMessage() {}
 
 func (x *TradeRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[43]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3915,7 +4006,7 @@ func (x *TradeRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TradeRecord.ProtoReflect.Descriptor instead.
 func (*TradeRecord) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{43}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *TradeRecord) GetSum() uint64 {
@@ -3950,7 +4041,7 @@ type TimeRange struct {
 
 func (x *TimeRange) Reset() {
 	*x = TimeRange{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[44]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3962,7 +4053,7 @@ func (x *TimeRange) String() string {
 func (*TimeRange) ProtoMessage() {}
 
 func (x *TimeRange) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[44]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3975,7 +4066,7 @@ func (x *TimeRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimeRange.ProtoReflect.Descriptor instead.
 func (*TimeRange) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{44}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *TimeRange) GetStartMs() uint64 {
@@ -4010,7 +4101,7 @@ type ExportPartitionRequest struct {
 
 func (x *ExportPartitionRequest) Reset() {
 	*x = ExportPartitionRequest{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[45]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4022,7 +4113,7 @@ func (x *ExportPartitionRequest) String() string {
 func (*ExportPartitionRequest) ProtoMessage() {}
 
 func (x *ExportPartitionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[45]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4035,7 +4126,7 @@ func (x *ExportPartitionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportPartitionRequest.ProtoReflect.Descriptor instead.
 func (*ExportPartitionRequest) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{45}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *ExportPartitionRequest) GetKeyspace() string {
@@ -4114,7 +4205,7 @@ type ExportPartitionResponse struct {
 
 func (x *ExportPartitionResponse) Reset() {
 	*x = ExportPartitionResponse{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[46]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4126,7 +4217,7 @@ func (x *ExportPartitionResponse) String() string {
 func (*ExportPartitionResponse) ProtoMessage() {}
 
 func (x *ExportPartitionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[46]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4139,7 +4230,7 @@ func (x *ExportPartitionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportPartitionResponse.ProtoReflect.Descriptor instead.
 func (*ExportPartitionResponse) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{46}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *ExportPartitionResponse) GetSummary() *PartitionSummary {
@@ -4285,7 +4376,7 @@ type ExportChangesRequest struct {
 
 func (x *ExportChangesRequest) Reset() {
 	*x = ExportChangesRequest{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[47]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4297,7 +4388,7 @@ func (x *ExportChangesRequest) String() string {
 func (*ExportChangesRequest) ProtoMessage() {}
 
 func (x *ExportChangesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[47]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4310,7 +4401,7 @@ func (x *ExportChangesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportChangesRequest.ProtoReflect.Descriptor instead.
 func (*ExportChangesRequest) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{47}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *ExportChangesRequest) GetKeyspace() string {
@@ -4375,7 +4466,7 @@ type ExportChangesResponse struct {
 
 func (x *ExportChangesResponse) Reset() {
 	*x = ExportChangesResponse{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[48]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4387,7 +4478,7 @@ func (x *ExportChangesResponse) String() string {
 func (*ExportChangesResponse) ProtoMessage() {}
 
 func (x *ExportChangesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[48]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4400,7 +4491,7 @@ func (x *ExportChangesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportChangesResponse.ProtoReflect.Descriptor instead.
 func (*ExportChangesResponse) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{48}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *ExportChangesResponse) GetAfter() uint64 {
@@ -4485,7 +4576,7 @@ type KeepChangesRequest struct {
 
 func (x *KeepChangesRequest) Reset() {
 	*x = KeepChangesRequest{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[49]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4497,7 +4588,7 @@ func (x *KeepChangesRequest) String() string {
 func (*KeepChangesRequest) ProtoMessage() {}
 
 func (x *KeepChangesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[49]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4510,7 +4601,7 @@ func (x *KeepChangesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeepChangesRequest.ProtoReflect.Descriptor instead.
 func (*KeepChangesRequest) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{49}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *KeepChangesRequest) GetKeyspace() string {
@@ -4536,7 +4627,7 @@ type KeepChangesResponse struct {
 
 func (x *KeepChangesResponse) Reset() {
 	*x = KeepChangesResponse{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[50]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4548,7 +4639,7 @@ func (x *KeepChangesResponse) String() string {
 func (*KeepChangesResponse) ProtoMessage() {}
 
 func (x *KeepChangesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[50]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4561,7 +4652,7 @@ func (x *KeepChangesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeepChangesResponse.ProtoReflect.Descriptor instead.
 func (*KeepChangesResponse) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{50}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{52}
 }
 
 // Names a recorder by its group. A group that the feed does not have is ignored.
@@ -4576,7 +4667,7 @@ type MarkRecorderRequest struct {
 
 func (x *MarkRecorderRequest) Reset() {
 	*x = MarkRecorderRequest{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[51]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4588,7 +4679,7 @@ func (x *MarkRecorderRequest) String() string {
 func (*MarkRecorderRequest) ProtoMessage() {}
 
 func (x *MarkRecorderRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[51]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4601,7 +4692,7 @@ func (x *MarkRecorderRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkRecorderRequest.ProtoReflect.Descriptor instead.
 func (*MarkRecorderRequest) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{51}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *MarkRecorderRequest) GetKeyspace() string {
@@ -4634,7 +4725,7 @@ type MarkRecorderResponse struct {
 
 func (x *MarkRecorderResponse) Reset() {
 	*x = MarkRecorderResponse{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[52]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4646,7 +4737,7 @@ func (x *MarkRecorderResponse) String() string {
 func (*MarkRecorderResponse) ProtoMessage() {}
 
 func (x *MarkRecorderResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[52]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4659,7 +4750,7 @@ func (x *MarkRecorderResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkRecorderResponse.ProtoReflect.Descriptor instead.
 func (*MarkRecorderResponse) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{52}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{54}
 }
 
 // A directory tombstone or an epitaph.
@@ -4679,7 +4770,7 @@ type End struct {
 
 func (x *End) Reset() {
 	*x = End{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[53]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4691,7 +4782,7 @@ func (x *End) String() string {
 func (*End) ProtoMessage() {}
 
 func (x *End) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[53]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4704,7 +4795,7 @@ func (x *End) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use End.ProtoReflect.Descriptor instead.
 func (*End) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{53}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *End) GetKeyspace() string {
@@ -4755,7 +4846,7 @@ type Gap struct {
 
 func (x *Gap) Reset() {
 	*x = Gap{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[54]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4767,7 +4858,7 @@ func (x *Gap) String() string {
 func (*Gap) ProtoMessage() {}
 
 func (x *Gap) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[54]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4780,7 +4871,7 @@ func (x *Gap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Gap.ProtoReflect.Descriptor instead.
 func (*Gap) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{54}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *Gap) GetStart() []byte {
@@ -4811,7 +4902,7 @@ type TrackRestoreRequest struct {
 
 func (x *TrackRestoreRequest) Reset() {
 	*x = TrackRestoreRequest{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[55]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4823,7 +4914,7 @@ func (x *TrackRestoreRequest) String() string {
 func (*TrackRestoreRequest) ProtoMessage() {}
 
 func (x *TrackRestoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[55]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4836,7 +4927,7 @@ func (x *TrackRestoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrackRestoreRequest.ProtoReflect.Descriptor instead.
 func (*TrackRestoreRequest) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{55}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *TrackRestoreRequest) GetKeyspace() string {
@@ -4869,7 +4960,7 @@ type TrackRestoreResponse struct {
 
 func (x *TrackRestoreResponse) Reset() {
 	*x = TrackRestoreResponse{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[56]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4881,7 +4972,7 @@ func (x *TrackRestoreResponse) String() string {
 func (*TrackRestoreResponse) ProtoMessage() {}
 
 func (x *TrackRestoreResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[56]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4894,7 +4985,7 @@ func (x *TrackRestoreResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrackRestoreResponse.ProtoReflect.Descriptor instead.
 func (*TrackRestoreResponse) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{56}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{58}
 }
 
 // Begins a whole restore. It abandons any other that is under way in one of these keyspaces.
@@ -4915,7 +5006,7 @@ type BeginEditionsRequest struct {
 
 func (x *BeginEditionsRequest) Reset() {
 	*x = BeginEditionsRequest{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[57]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4927,7 +5018,7 @@ func (x *BeginEditionsRequest) String() string {
 func (*BeginEditionsRequest) ProtoMessage() {}
 
 func (x *BeginEditionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[57]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4940,7 +5031,7 @@ func (x *BeginEditionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginEditionsRequest.ProtoReflect.Descriptor instead.
 func (*BeginEditionsRequest) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{57}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *BeginEditionsRequest) GetMark() uint64 {
@@ -4987,7 +5078,7 @@ type Editions struct {
 
 func (x *Editions) Reset() {
 	*x = Editions{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[58]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4999,7 +5090,7 @@ func (x *Editions) String() string {
 func (*Editions) ProtoMessage() {}
 
 func (x *Editions) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[58]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5012,7 +5103,7 @@ func (x *Editions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Editions.ProtoReflect.Descriptor instead.
 func (*Editions) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{58}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *Editions) GetNumber() uint64 {
@@ -5059,7 +5150,7 @@ type AdvanceEditionsRequest struct {
 
 func (x *AdvanceEditionsRequest) Reset() {
 	*x = AdvanceEditionsRequest{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[59]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5071,7 +5162,7 @@ func (x *AdvanceEditionsRequest) String() string {
 func (*AdvanceEditionsRequest) ProtoMessage() {}
 
 func (x *AdvanceEditionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[59]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5084,7 +5175,7 @@ func (x *AdvanceEditionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdvanceEditionsRequest.ProtoReflect.Descriptor instead.
 func (*AdvanceEditionsRequest) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{59}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *AdvanceEditionsRequest) GetNumber() uint64 {
@@ -5128,7 +5219,7 @@ type SealPartitionsRequest struct {
 
 func (x *SealPartitionsRequest) Reset() {
 	*x = SealPartitionsRequest{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[60]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5140,7 +5231,7 @@ func (x *SealPartitionsRequest) String() string {
 func (*SealPartitionsRequest) ProtoMessage() {}
 
 func (x *SealPartitionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[60]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5153,7 +5244,7 @@ func (x *SealPartitionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealPartitionsRequest.ProtoReflect.Descriptor instead.
 func (*SealPartitionsRequest) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{60}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *SealPartitionsRequest) GetKeyspace() string {
@@ -5187,7 +5278,7 @@ type SealPartitionsResponse struct {
 
 func (x *SealPartitionsResponse) Reset() {
 	*x = SealPartitionsResponse{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[61]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5199,7 +5290,7 @@ func (x *SealPartitionsResponse) String() string {
 func (*SealPartitionsResponse) ProtoMessage() {}
 
 func (x *SealPartitionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[61]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5212,7 +5303,7 @@ func (x *SealPartitionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealPartitionsResponse.ProtoReflect.Descriptor instead.
 func (*SealPartitionsResponse) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{61}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *SealPartitionsResponse) GetHighestVersion() uint64 {
@@ -5236,7 +5327,7 @@ type ErasePartitionRequest struct {
 
 func (x *ErasePartitionRequest) Reset() {
 	*x = ErasePartitionRequest{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[62]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5248,7 +5339,7 @@ func (x *ErasePartitionRequest) String() string {
 func (*ErasePartitionRequest) ProtoMessage() {}
 
 func (x *ErasePartitionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[62]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5261,7 +5352,7 @@ func (x *ErasePartitionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ErasePartitionRequest.ProtoReflect.Descriptor instead.
 func (*ErasePartitionRequest) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{62}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *ErasePartitionRequest) GetKeyspace() string {
@@ -5297,7 +5388,7 @@ type ErasePartitionResponse struct {
 
 func (x *ErasePartitionResponse) Reset() {
 	*x = ErasePartitionResponse{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[63]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5309,7 +5400,7 @@ func (x *ErasePartitionResponse) String() string {
 func (*ErasePartitionResponse) ProtoMessage() {}
 
 func (x *ErasePartitionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[63]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5322,7 +5413,7 @@ func (x *ErasePartitionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ErasePartitionResponse.ProtoReflect.Descriptor instead.
 func (*ErasePartitionResponse) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{63}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *ErasePartitionResponse) GetVersion() uint64 {
@@ -5362,7 +5453,7 @@ type RestorePartitionRequest struct {
 
 func (x *RestorePartitionRequest) Reset() {
 	*x = RestorePartitionRequest{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[64]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5374,7 +5465,7 @@ func (x *RestorePartitionRequest) String() string {
 func (*RestorePartitionRequest) ProtoMessage() {}
 
 func (x *RestorePartitionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[64]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5387,7 +5478,7 @@ func (x *RestorePartitionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestorePartitionRequest.ProtoReflect.Descriptor instead.
 func (*RestorePartitionRequest) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{64}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *RestorePartitionRequest) GetKeyspace() string {
@@ -5502,7 +5593,7 @@ type RebuiltEntry struct {
 
 func (x *RebuiltEntry) Reset() {
 	*x = RebuiltEntry{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[65]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5514,7 +5605,7 @@ func (x *RebuiltEntry) String() string {
 func (*RebuiltEntry) ProtoMessage() {}
 
 func (x *RebuiltEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[65]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5527,7 +5618,7 @@ func (x *RebuiltEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RebuiltEntry.ProtoReflect.Descriptor instead.
 func (*RebuiltEntry) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{65}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *RebuiltEntry) GetPartition() []byte {
@@ -5591,7 +5682,7 @@ type RestorePartitionResponse struct {
 
 func (x *RestorePartitionResponse) Reset() {
 	*x = RestorePartitionResponse{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[66]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5603,7 +5694,7 @@ func (x *RestorePartitionResponse) String() string {
 func (*RestorePartitionResponse) ProtoMessage() {}
 
 func (x *RestorePartitionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[66]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5616,7 +5707,7 @@ func (x *RestorePartitionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestorePartitionResponse.ProtoReflect.Descriptor instead.
 func (*RestorePartitionResponse) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{66}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *RestorePartitionResponse) GetOutcome() RestorePartitionResponse_Outcome {
@@ -5644,7 +5735,7 @@ type GetUnsettledRequest struct {
 
 func (x *GetUnsettledRequest) Reset() {
 	*x = GetUnsettledRequest{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[67]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5656,7 +5747,7 @@ func (x *GetUnsettledRequest) String() string {
 func (*GetUnsettledRequest) ProtoMessage() {}
 
 func (x *GetUnsettledRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[67]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5669,7 +5760,7 @@ func (x *GetUnsettledRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetUnsettledRequest.ProtoReflect.Descriptor instead.
 func (*GetUnsettledRequest) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{67}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *GetUnsettledRequest) GetKeyspace() string {
@@ -5697,7 +5788,7 @@ type GetUnsettledResponse struct {
 
 func (x *GetUnsettledResponse) Reset() {
 	*x = GetUnsettledResponse{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[68]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5709,7 +5800,7 @@ func (x *GetUnsettledResponse) String() string {
 func (*GetUnsettledResponse) ProtoMessage() {}
 
 func (x *GetUnsettledResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[68]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5722,7 +5813,7 @@ func (x *GetUnsettledResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetUnsettledResponse.ProtoReflect.Descriptor instead.
 func (*GetUnsettledResponse) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{68}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *GetUnsettledResponse) GetPartition() []byte {
@@ -5748,7 +5839,7 @@ type ListRecordsRequest struct {
 
 func (x *ListRecordsRequest) Reset() {
 	*x = ListRecordsRequest{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[69]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5760,7 +5851,7 @@ func (x *ListRecordsRequest) String() string {
 func (*ListRecordsRequest) ProtoMessage() {}
 
 func (x *ListRecordsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[69]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5773,7 +5864,7 @@ func (x *ListRecordsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRecordsRequest.ProtoReflect.Descriptor instead.
 func (*ListRecordsRequest) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{69}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *ListRecordsRequest) GetKeyspace() string {
@@ -5819,7 +5910,7 @@ type ListRecordsResponse struct {
 
 func (x *ListRecordsResponse) Reset() {
 	*x = ListRecordsResponse{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[70]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5831,7 +5922,7 @@ func (x *ListRecordsResponse) String() string {
 func (*ListRecordsResponse) ProtoMessage() {}
 
 func (x *ListRecordsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[70]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5844,7 +5935,7 @@ func (x *ListRecordsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRecordsResponse.ProtoReflect.Descriptor instead.
 func (*ListRecordsResponse) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{70}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *ListRecordsResponse) GetPartitions() [][]byte {
@@ -5883,7 +5974,7 @@ type ListCopiedNamesRequest struct {
 
 func (x *ListCopiedNamesRequest) Reset() {
 	*x = ListCopiedNamesRequest{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[71]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5895,7 +5986,7 @@ func (x *ListCopiedNamesRequest) String() string {
 func (*ListCopiedNamesRequest) ProtoMessage() {}
 
 func (x *ListCopiedNamesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[71]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5908,7 +5999,7 @@ func (x *ListCopiedNamesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCopiedNamesRequest.ProtoReflect.Descriptor instead.
 func (*ListCopiedNamesRequest) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{71}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *ListCopiedNamesRequest) GetKeyspace() string {
@@ -5948,7 +6039,7 @@ type CopiedName struct {
 
 func (x *CopiedName) Reset() {
 	*x = CopiedName{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[72]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5960,7 +6051,7 @@ func (x *CopiedName) String() string {
 func (*CopiedName) ProtoMessage() {}
 
 func (x *CopiedName) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[72]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5973,7 +6064,7 @@ func (x *CopiedName) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopiedName.ProtoReflect.Descriptor instead.
 func (*CopiedName) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{72}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *CopiedName) GetId() []byte {
@@ -6016,7 +6107,7 @@ type ListCopiedNamesResponse struct {
 
 func (x *ListCopiedNamesResponse) Reset() {
 	*x = ListCopiedNamesResponse{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[73]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6028,7 +6119,7 @@ func (x *ListCopiedNamesResponse) String() string {
 func (*ListCopiedNamesResponse) ProtoMessage() {}
 
 func (x *ListCopiedNamesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[73]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6041,7 +6132,7 @@ func (x *ListCopiedNamesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCopiedNamesResponse.ProtoReflect.Descriptor instead.
 func (*ListCopiedNamesResponse) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{73}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *ListCopiedNamesResponse) GetNames() []*CopiedName {
@@ -6085,7 +6176,7 @@ type InspectPartitionsRequest struct {
 
 func (x *InspectPartitionsRequest) Reset() {
 	*x = InspectPartitionsRequest{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[74]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6097,7 +6188,7 @@ func (x *InspectPartitionsRequest) String() string {
 func (*InspectPartitionsRequest) ProtoMessage() {}
 
 func (x *InspectPartitionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[74]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6110,7 +6201,7 @@ func (x *InspectPartitionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectPartitionsRequest.ProtoReflect.Descriptor instead.
 func (*InspectPartitionsRequest) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{74}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *InspectPartitionsRequest) GetKeyspace() string {
@@ -6189,7 +6280,7 @@ type InspectPartitionsResponse struct {
 
 func (x *InspectPartitionsResponse) Reset() {
 	*x = InspectPartitionsResponse{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[75]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6201,7 +6292,7 @@ func (x *InspectPartitionsResponse) String() string {
 func (*InspectPartitionsResponse) ProtoMessage() {}
 
 func (x *InspectPartitionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[75]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6214,7 +6305,7 @@ func (x *InspectPartitionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectPartitionsResponse.ProtoReflect.Descriptor instead.
 func (*InspectPartitionsResponse) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{75}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *InspectPartitionsResponse) GetRecords() []*InspectPartitionsResponse_Record {
@@ -6267,7 +6358,7 @@ type FenceZoneRequest struct {
 
 func (x *FenceZoneRequest) Reset() {
 	*x = FenceZoneRequest{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[76]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6279,7 +6370,7 @@ func (x *FenceZoneRequest) String() string {
 func (*FenceZoneRequest) ProtoMessage() {}
 
 func (x *FenceZoneRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[76]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6292,7 +6383,7 @@ func (x *FenceZoneRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FenceZoneRequest.ProtoReflect.Descriptor instead.
 func (*FenceZoneRequest) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{76}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *FenceZoneRequest) GetKeyspace() string {
@@ -6327,7 +6418,7 @@ type FenceZoneResponse struct {
 
 func (x *FenceZoneResponse) Reset() {
 	*x = FenceZoneResponse{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[77]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6339,7 +6430,7 @@ func (x *FenceZoneResponse) String() string {
 func (*FenceZoneResponse) ProtoMessage() {}
 
 func (x *FenceZoneResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[77]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6352,7 +6443,7 @@ func (x *FenceZoneResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FenceZoneResponse.ProtoReflect.Descriptor instead.
 func (*FenceZoneResponse) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{77}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *FenceZoneResponse) GetCatalogVersion() uint64 {
@@ -6383,7 +6474,7 @@ type WriteOffPartitionRequest struct {
 
 func (x *WriteOffPartitionRequest) Reset() {
 	*x = WriteOffPartitionRequest{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[78]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6395,7 +6486,7 @@ func (x *WriteOffPartitionRequest) String() string {
 func (*WriteOffPartitionRequest) ProtoMessage() {}
 
 func (x *WriteOffPartitionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[78]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6408,7 +6499,7 @@ func (x *WriteOffPartitionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteOffPartitionRequest.ProtoReflect.Descriptor instead.
 func (*WriteOffPartitionRequest) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{78}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *WriteOffPartitionRequest) GetKeyspace() string {
@@ -6471,7 +6562,7 @@ type WriteOffPartitionResponse struct {
 
 func (x *WriteOffPartitionResponse) Reset() {
 	*x = WriteOffPartitionResponse{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[79]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6483,7 +6574,7 @@ func (x *WriteOffPartitionResponse) String() string {
 func (*WriteOffPartitionResponse) ProtoMessage() {}
 
 func (x *WriteOffPartitionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[79]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6496,7 +6587,7 @@ func (x *WriteOffPartitionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteOffPartitionResponse.ProtoReflect.Descriptor instead.
 func (*WriteOffPartitionResponse) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{79}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{81}
 }
 
 func (x *WriteOffPartitionResponse) GetWrittenOff() bool {
@@ -6527,7 +6618,7 @@ type RefoundDirectoryRequest struct {
 
 func (x *RefoundDirectoryRequest) Reset() {
 	*x = RefoundDirectoryRequest{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[80]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6539,7 +6630,7 @@ func (x *RefoundDirectoryRequest) String() string {
 func (*RefoundDirectoryRequest) ProtoMessage() {}
 
 func (x *RefoundDirectoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[80]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6552,7 +6643,7 @@ func (x *RefoundDirectoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefoundDirectoryRequest.ProtoReflect.Descriptor instead.
 func (*RefoundDirectoryRequest) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{80}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{82}
 }
 
 func (x *RefoundDirectoryRequest) GetZone() string {
@@ -6608,7 +6699,7 @@ type RefoundDirectoryResponse struct {
 
 func (x *RefoundDirectoryResponse) Reset() {
 	*x = RefoundDirectoryResponse{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[81]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6620,7 +6711,7 @@ func (x *RefoundDirectoryResponse) String() string {
 func (*RefoundDirectoryResponse) ProtoMessage() {}
 
 func (x *RefoundDirectoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[81]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6633,7 +6724,7 @@ func (x *RefoundDirectoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefoundDirectoryResponse.ProtoReflect.Descriptor instead.
 func (*RefoundDirectoryResponse) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{81}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{83}
 }
 
 func (x *RefoundDirectoryResponse) GetCatalogVersion() uint64 {
@@ -6662,7 +6753,7 @@ type Topology_Zone struct {
 
 func (x *Topology_Zone) Reset() {
 	*x = Topology_Zone{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[82]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6674,7 +6765,7 @@ func (x *Topology_Zone) String() string {
 func (*Topology_Zone) ProtoMessage() {}
 
 func (x *Topology_Zone) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[82]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6744,7 +6835,7 @@ type Topology_Site struct {
 
 func (x *Topology_Site) Reset() {
 	*x = Topology_Site{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[83]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[85]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6756,7 +6847,7 @@ func (x *Topology_Site) String() string {
 func (*Topology_Site) ProtoMessage() {}
 
 func (x *Topology_Site) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[83]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[85]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6805,7 +6896,7 @@ type Topology_Node struct {
 
 func (x *Topology_Node) Reset() {
 	*x = Topology_Node{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[84]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[86]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6817,7 +6908,7 @@ func (x *Topology_Node) String() string {
 func (*Topology_Node) ProtoMessage() {}
 
 func (x *Topology_Node) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[84]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[86]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6884,7 +6975,7 @@ type Keyspace_Feed struct {
 
 func (x *Keyspace_Feed) Reset() {
 	*x = Keyspace_Feed{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[85]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[87]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6896,7 +6987,7 @@ func (x *Keyspace_Feed) String() string {
 func (*Keyspace_Feed) ProtoMessage() {}
 
 func (x *Keyspace_Feed) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[85]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[87]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6951,7 +7042,7 @@ type Keyspace_Home struct {
 
 func (x *Keyspace_Home) Reset() {
 	*x = Keyspace_Home{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[86]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[88]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6963,7 +7054,7 @@ func (x *Keyspace_Home) String() string {
 func (*Keyspace_Home) ProtoMessage() {}
 
 func (x *Keyspace_Home) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[86]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[88]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7004,7 +7095,7 @@ type NodeStatus_Peer struct {
 
 func (x *NodeStatus_Peer) Reset() {
 	*x = NodeStatus_Peer{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[87]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[89]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7016,7 +7107,7 @@ func (x *NodeStatus_Peer) String() string {
 func (*NodeStatus_Peer) ProtoMessage() {}
 
 func (x *NodeStatus_Peer) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[87]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[89]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7029,7 +7120,7 @@ func (x *NodeStatus_Peer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus_Peer.ProtoReflect.Descriptor instead.
 func (*NodeStatus_Peer) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{25, 0}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{27, 0}
 }
 
 func (x *NodeStatus_Peer) GetNode() uint32 {
@@ -7062,7 +7153,7 @@ type NodeStatus_Certificate struct {
 
 func (x *NodeStatus_Certificate) Reset() {
 	*x = NodeStatus_Certificate{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[88]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[90]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7074,7 +7165,7 @@ func (x *NodeStatus_Certificate) String() string {
 func (*NodeStatus_Certificate) ProtoMessage() {}
 
 func (x *NodeStatus_Certificate) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[88]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[90]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7087,7 +7178,7 @@ func (x *NodeStatus_Certificate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus_Certificate.ProtoReflect.Descriptor instead.
 func (*NodeStatus_Certificate) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{25, 1}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{27, 1}
 }
 
 func (x *NodeStatus_Certificate) GetKind() NodeStatus_Certificate_Kind {
@@ -7131,7 +7222,7 @@ type NodeStatus_Jump struct {
 
 func (x *NodeStatus_Jump) Reset() {
 	*x = NodeStatus_Jump{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[89]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[91]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7143,7 +7234,7 @@ func (x *NodeStatus_Jump) String() string {
 func (*NodeStatus_Jump) ProtoMessage() {}
 
 func (x *NodeStatus_Jump) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[89]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[91]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7156,7 +7247,7 @@ func (x *NodeStatus_Jump) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus_Jump.ProtoReflect.Descriptor instead.
 func (*NodeStatus_Jump) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{25, 2}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{27, 2}
 }
 
 func (x *NodeStatus_Jump) GetByMs() int64 {
@@ -7201,7 +7292,7 @@ type ListPartitionsResponse_Entry struct {
 
 func (x *ListPartitionsResponse_Entry) Reset() {
 	*x = ListPartitionsResponse_Entry{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[91]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[93]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7213,7 +7304,7 @@ func (x *ListPartitionsResponse_Entry) String() string {
 func (*ListPartitionsResponse_Entry) ProtoMessage() {}
 
 func (x *ListPartitionsResponse_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[91]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[93]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7226,7 +7317,7 @@ func (x *ListPartitionsResponse_Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPartitionsResponse_Entry.ProtoReflect.Descriptor instead.
 func (*ListPartitionsResponse_Entry) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{38, 0}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{40, 0}
 }
 
 func (x *ListPartitionsResponse_Entry) GetPartition() []byte {
@@ -7311,7 +7402,7 @@ type TradeRecord_Partner struct {
 
 func (x *TradeRecord_Partner) Reset() {
 	*x = TradeRecord_Partner{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[93]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[95]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7323,7 +7414,7 @@ func (x *TradeRecord_Partner) String() string {
 func (*TradeRecord_Partner) ProtoMessage() {}
 
 func (x *TradeRecord_Partner) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[93]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[95]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7336,7 +7427,7 @@ func (x *TradeRecord_Partner) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TradeRecord_Partner.ProtoReflect.Descriptor instead.
 func (*TradeRecord_Partner) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{43, 0}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{45, 0}
 }
 
 func (x *TradeRecord_Partner) GetKeyspace() string {
@@ -7371,7 +7462,7 @@ type ExportChangesResponse_Party struct {
 
 func (x *ExportChangesResponse_Party) Reset() {
 	*x = ExportChangesResponse_Party{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[95]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[97]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7383,7 +7474,7 @@ func (x *ExportChangesResponse_Party) String() string {
 func (*ExportChangesResponse_Party) ProtoMessage() {}
 
 func (x *ExportChangesResponse_Party) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[95]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[97]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7396,7 +7487,7 @@ func (x *ExportChangesResponse_Party) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportChangesResponse_Party.ProtoReflect.Descriptor instead.
 func (*ExportChangesResponse_Party) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{48, 0}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{50, 0}
 }
 
 func (x *ExportChangesResponse_Party) GetKeyspace() string {
@@ -7426,7 +7517,7 @@ type ExportChangesResponse_Trade struct {
 
 func (x *ExportChangesResponse_Trade) Reset() {
 	*x = ExportChangesResponse_Trade{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[96]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[98]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7438,7 +7529,7 @@ func (x *ExportChangesResponse_Trade) String() string {
 func (*ExportChangesResponse_Trade) ProtoMessage() {}
 
 func (x *ExportChangesResponse_Trade) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[96]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[98]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7451,7 +7542,7 @@ func (x *ExportChangesResponse_Trade) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportChangesResponse_Trade.ProtoReflect.Descriptor instead.
 func (*ExportChangesResponse_Trade) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{48, 1}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{50, 1}
 }
 
 func (x *ExportChangesResponse_Trade) GetVersion() uint64 {
@@ -7486,7 +7577,7 @@ type ExportChangesResponse_Sum struct {
 
 func (x *ExportChangesResponse_Sum) Reset() {
 	*x = ExportChangesResponse_Sum{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[97]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[99]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7498,7 +7589,7 @@ func (x *ExportChangesResponse_Sum) String() string {
 func (*ExportChangesResponse_Sum) ProtoMessage() {}
 
 func (x *ExportChangesResponse_Sum) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[97]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[99]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7511,7 +7602,7 @@ func (x *ExportChangesResponse_Sum) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportChangesResponse_Sum.ProtoReflect.Descriptor instead.
 func (*ExportChangesResponse_Sum) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{48, 2}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{50, 2}
 }
 
 func (x *ExportChangesResponse_Sum) GetVersion() uint64 {
@@ -7564,7 +7655,7 @@ type InspectPartitionsResponse_Record struct {
 
 func (x *InspectPartitionsResponse_Record) Reset() {
 	*x = InspectPartitionsResponse_Record{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[99]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[101]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7576,7 +7667,7 @@ func (x *InspectPartitionsResponse_Record) String() string {
 func (*InspectPartitionsResponse_Record) ProtoMessage() {}
 
 func (x *InspectPartitionsResponse_Record) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[99]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[101]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7589,7 +7680,7 @@ func (x *InspectPartitionsResponse_Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectPartitionsResponse_Record.ProtoReflect.Descriptor instead.
 func (*InspectPartitionsResponse_Record) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{75, 0}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{77, 0}
 }
 
 func (x *InspectPartitionsResponse_Record) GetPartition() []byte {
@@ -7714,7 +7805,7 @@ type InspectPartitionsResponse_Hashes struct {
 
 func (x *InspectPartitionsResponse_Hashes) Reset() {
 	*x = InspectPartitionsResponse_Hashes{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[100]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[102]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7726,7 +7817,7 @@ func (x *InspectPartitionsResponse_Hashes) String() string {
 func (*InspectPartitionsResponse_Hashes) ProtoMessage() {}
 
 func (x *InspectPartitionsResponse_Hashes) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[100]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[102]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7739,7 +7830,7 @@ func (x *InspectPartitionsResponse_Hashes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectPartitionsResponse_Hashes.ProtoReflect.Descriptor instead.
 func (*InspectPartitionsResponse_Hashes) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{75, 1}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{77, 1}
 }
 
 func (x *InspectPartitionsResponse_Hashes) GetDigest() uint64 {
@@ -7781,7 +7872,7 @@ type InspectPartitionsResponse_Stretch struct {
 
 func (x *InspectPartitionsResponse_Stretch) Reset() {
 	*x = InspectPartitionsResponse_Stretch{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[101]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[103]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7793,7 +7884,7 @@ func (x *InspectPartitionsResponse_Stretch) String() string {
 func (*InspectPartitionsResponse_Stretch) ProtoMessage() {}
 
 func (x *InspectPartitionsResponse_Stretch) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[101]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[103]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7806,7 +7897,7 @@ func (x *InspectPartitionsResponse_Stretch) ProtoReflect() protoreflect.Message 
 
 // Deprecated: Use InspectPartitionsResponse_Stretch.ProtoReflect.Descriptor instead.
 func (*InspectPartitionsResponse_Stretch) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{75, 2}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{77, 2}
 }
 
 func (x *InspectPartitionsResponse_Stretch) GetFirst() uint64 {
@@ -7838,7 +7929,7 @@ type InspectPartitionsResponse_Remnant struct {
 
 func (x *InspectPartitionsResponse_Remnant) Reset() {
 	*x = InspectPartitionsResponse_Remnant{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[102]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[104]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7850,7 +7941,7 @@ func (x *InspectPartitionsResponse_Remnant) String() string {
 func (*InspectPartitionsResponse_Remnant) ProtoMessage() {}
 
 func (x *InspectPartitionsResponse_Remnant) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[102]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[104]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7863,7 +7954,7 @@ func (x *InspectPartitionsResponse_Remnant) ProtoReflect() protoreflect.Message 
 
 // Deprecated: Use InspectPartitionsResponse_Remnant.ProtoReflect.Descriptor instead.
 func (*InspectPartitionsResponse_Remnant) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{75, 3}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{77, 3}
 }
 
 func (x *InspectPartitionsResponse_Remnant) GetCommitted() uint64 {
@@ -7897,7 +7988,7 @@ type InspectPartitionsResponse_Members struct {
 
 func (x *InspectPartitionsResponse_Members) Reset() {
 	*x = InspectPartitionsResponse_Members{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[103]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[105]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7909,7 +8000,7 @@ func (x *InspectPartitionsResponse_Members) String() string {
 func (*InspectPartitionsResponse_Members) ProtoMessage() {}
 
 func (x *InspectPartitionsResponse_Members) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[103]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[105]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7922,7 +8013,7 @@ func (x *InspectPartitionsResponse_Members) ProtoReflect() protoreflect.Message 
 
 // Deprecated: Use InspectPartitionsResponse_Members.ProtoReflect.Descriptor instead.
 func (*InspectPartitionsResponse_Members) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{75, 4}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{77, 4}
 }
 
 func (x *InspectPartitionsResponse_Members) GetMembers() []*Member {
@@ -8075,8 +8166,11 @@ const file_edgeward_v1_cluster_proto_rawDesc = "" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x1a\n" +
 	"\tdue_at_ms\x18\x02 \x01(\x04R\adueAtMs\")\n" +
 	"\x15OpenSuccessorResponse\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\fR\x03key\"\x12\n" +
-	"\x10GetStatusRequest\"\xd0\v\n" +
+	"\x03key\x18\x01 \x01(\fR\x03key\"&\n" +
+	"\x10NoteForksRequest\x12\x12\n" +
+	"\x04node\x18\x01 \x01(\rR\x04node\"\x13\n" +
+	"\x11NoteForksResponse\"\x12\n" +
+	"\x10GetStatusRequest\"\xfb\v\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12 \n" +
@@ -8107,7 +8201,8 @@ const file_edgeward_v1_cluster_proto_rawDesc = "" +
 	"\n" +
 	"lacks_time\x18+ \x01(\bR\tlacksTime\x12'\n" +
 	"\x0fawaited_members\x182 \x03(\rR\x0eawaitedMembers\x12'\n" +
-	"\x0fawaited_keepers\x183 \x03(\rR\x0eawaitedKeepers\x1a*\n" +
+	"\x0fawaited_keepers\x183 \x03(\rR\x0eawaitedKeepers\x12)\n" +
+	"\x10unrecorded_forks\x18< \x03(\rR\x0funrecordedForks\x1a*\n" +
 	"\x04Peer\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x0e\n" +
 	"\x02up\x18\x02 \x01(\bR\x02up\x1a\xfe\x01\n" +
@@ -8632,7 +8727,7 @@ const file_edgeward_v1_cluster_proto_rawDesc = "" +
 	"\vACCESS_READ\x10\x00\x12\x0f\n" +
 	"\vACCESS_EDIT\x10\x01\x12\x10\n" +
 	"\fACCESS_WRITE\x10\x02\x12\x10\n" +
-	"\fACCESS_ADMIN\x10\x032\xf2\x18\n" +
+	"\fACCESS_ADMIN\x10\x032\xbe\x19\n" +
 	"\aCluster\x12E\n" +
 	"\vGetTopology\x12\x1f.edgeward.v1.GetTopologyRequest\x1a\x15.edgeward.v1.Topology\x12C\n" +
 	"\tGetStatus\x12\x1d.edgeward.v1.GetStatusRequest\x1a\x17.edgeward.v1.NodeStatus\x12V\n" +
@@ -8654,7 +8749,8 @@ const file_edgeward_v1_cluster_proto_rawDesc = "" +
 	"\n" +
 	"AcceptTime\x12\x1e.edgeward.v1.AcceptTimeRequest\x1a\x1f.edgeward.v1.AcceptTimeResponse\x12e\n" +
 	"\x12InstallCertificate\x12&.edgeward.v1.InstallCertificateRequest\x1a'.edgeward.v1.InstallCertificateResponse\x12V\n" +
-	"\rOpenSuccessor\x12!.edgeward.v1.OpenSuccessorRequest\x1a\".edgeward.v1.OpenSuccessorResponse\x12\\\n" +
+	"\rOpenSuccessor\x12!.edgeward.v1.OpenSuccessorRequest\x1a\".edgeward.v1.OpenSuccessorResponse\x12J\n" +
+	"\tNoteForks\x12\x1d.edgeward.v1.NoteForksRequest\x1a\x1e.edgeward.v1.NoteForksResponse\x12\\\n" +
 	"\x0fIdentifyCluster\x12#.edgeward.v1.IdentifyClusterRequest\x1a$.edgeward.v1.IdentifyClusterResponse\x12\\\n" +
 	"\x0fExportPartition\x12#.edgeward.v1.ExportPartitionRequest\x1a$.edgeward.v1.ExportPartitionResponse\x12V\n" +
 	"\rExportChanges\x12!.edgeward.v1.ExportChangesRequest\x1a\".edgeward.v1.ExportChangesResponse\x12P\n" +
@@ -8687,7 +8783,7 @@ func file_edgeward_v1_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_edgeward_v1_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 12)
-var file_edgeward_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 106)
+var file_edgeward_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 108)
 var file_edgeward_v1_cluster_proto_goTypes = []any{
 	(Access)(0),                               // 0: edgeward.v1.Access
 	(Keyspace_State)(0),                       // 1: edgeward.v1.Keyspace.State
@@ -8725,242 +8821,246 @@ var file_edgeward_v1_cluster_proto_goTypes = []any{
 	(*InstallCertificateResponse)(nil),        // 33: edgeward.v1.InstallCertificateResponse
 	(*OpenSuccessorRequest)(nil),              // 34: edgeward.v1.OpenSuccessorRequest
 	(*OpenSuccessorResponse)(nil),             // 35: edgeward.v1.OpenSuccessorResponse
-	(*GetStatusRequest)(nil),                  // 36: edgeward.v1.GetStatusRequest
-	(*NodeStatus)(nil),                        // 37: edgeward.v1.NodeStatus
-	(*Stats)(nil),                             // 38: edgeward.v1.Stats
-	(*Stranded)(nil),                          // 39: edgeward.v1.Stranded
-	(*Totals)(nil),                            // 40: edgeward.v1.Totals
-	(*EventCounts)(nil),                       // 41: edgeward.v1.EventCounts
-	(*GetTopologyFileRequest)(nil),            // 42: edgeward.v1.GetTopologyFileRequest
-	(*TopologyFile)(nil),                      // 43: edgeward.v1.TopologyFile
-	(*SetNodeStateRequest)(nil),               // 44: edgeward.v1.SetNodeStateRequest
-	(*GetRelianceRequest)(nil),                // 45: edgeward.v1.GetRelianceRequest
-	(*Reliance)(nil),                          // 46: edgeward.v1.Reliance
-	(*FinalizeRequest)(nil),                   // 47: edgeward.v1.FinalizeRequest
-	(*FinalizeResponse)(nil),                  // 48: edgeward.v1.FinalizeResponse
-	(*ListPartitionsRequest)(nil),             // 49: edgeward.v1.ListPartitionsRequest
-	(*ListPartitionsResponse)(nil),            // 50: edgeward.v1.ListPartitionsResponse
-	(*Member)(nil),                            // 51: edgeward.v1.Member
-	(*IdentifyClusterRequest)(nil),            // 52: edgeward.v1.IdentifyClusterRequest
-	(*IdentifyClusterResponse)(nil),           // 53: edgeward.v1.IdentifyClusterResponse
-	(*PartitionSummary)(nil),                  // 54: edgeward.v1.PartitionSummary
-	(*TradeRecord)(nil),                       // 55: edgeward.v1.TradeRecord
-	(*TimeRange)(nil),                         // 56: edgeward.v1.TimeRange
-	(*ExportPartitionRequest)(nil),            // 57: edgeward.v1.ExportPartitionRequest
-	(*ExportPartitionResponse)(nil),           // 58: edgeward.v1.ExportPartitionResponse
-	(*ExportChangesRequest)(nil),              // 59: edgeward.v1.ExportChangesRequest
-	(*ExportChangesResponse)(nil),             // 60: edgeward.v1.ExportChangesResponse
-	(*KeepChangesRequest)(nil),                // 61: edgeward.v1.KeepChangesRequest
-	(*KeepChangesResponse)(nil),               // 62: edgeward.v1.KeepChangesResponse
-	(*MarkRecorderRequest)(nil),               // 63: edgeward.v1.MarkRecorderRequest
-	(*MarkRecorderResponse)(nil),              // 64: edgeward.v1.MarkRecorderResponse
-	(*End)(nil),                               // 65: edgeward.v1.End
-	(*Gap)(nil),                               // 66: edgeward.v1.Gap
-	(*TrackRestoreRequest)(nil),               // 67: edgeward.v1.TrackRestoreRequest
-	(*TrackRestoreResponse)(nil),              // 68: edgeward.v1.TrackRestoreResponse
-	(*BeginEditionsRequest)(nil),              // 69: edgeward.v1.BeginEditionsRequest
-	(*Editions)(nil),                          // 70: edgeward.v1.Editions
-	(*AdvanceEditionsRequest)(nil),            // 71: edgeward.v1.AdvanceEditionsRequest
-	(*SealPartitionsRequest)(nil),             // 72: edgeward.v1.SealPartitionsRequest
-	(*SealPartitionsResponse)(nil),            // 73: edgeward.v1.SealPartitionsResponse
-	(*ErasePartitionRequest)(nil),             // 74: edgeward.v1.ErasePartitionRequest
-	(*ErasePartitionResponse)(nil),            // 75: edgeward.v1.ErasePartitionResponse
-	(*RestorePartitionRequest)(nil),           // 76: edgeward.v1.RestorePartitionRequest
-	(*RebuiltEntry)(nil),                      // 77: edgeward.v1.RebuiltEntry
-	(*RestorePartitionResponse)(nil),          // 78: edgeward.v1.RestorePartitionResponse
-	(*GetUnsettledRequest)(nil),               // 79: edgeward.v1.GetUnsettledRequest
-	(*GetUnsettledResponse)(nil),              // 80: edgeward.v1.GetUnsettledResponse
-	(*ListRecordsRequest)(nil),                // 81: edgeward.v1.ListRecordsRequest
-	(*ListRecordsResponse)(nil),               // 82: edgeward.v1.ListRecordsResponse
-	(*ListCopiedNamesRequest)(nil),            // 83: edgeward.v1.ListCopiedNamesRequest
-	(*CopiedName)(nil),                        // 84: edgeward.v1.CopiedName
-	(*ListCopiedNamesResponse)(nil),           // 85: edgeward.v1.ListCopiedNamesResponse
-	(*InspectPartitionsRequest)(nil),          // 86: edgeward.v1.InspectPartitionsRequest
-	(*InspectPartitionsResponse)(nil),         // 87: edgeward.v1.InspectPartitionsResponse
-	(*FenceZoneRequest)(nil),                  // 88: edgeward.v1.FenceZoneRequest
-	(*FenceZoneResponse)(nil),                 // 89: edgeward.v1.FenceZoneResponse
-	(*WriteOffPartitionRequest)(nil),          // 90: edgeward.v1.WriteOffPartitionRequest
-	(*WriteOffPartitionResponse)(nil),         // 91: edgeward.v1.WriteOffPartitionResponse
-	(*RefoundDirectoryRequest)(nil),           // 92: edgeward.v1.RefoundDirectoryRequest
-	(*RefoundDirectoryResponse)(nil),          // 93: edgeward.v1.RefoundDirectoryResponse
-	(*Topology_Zone)(nil),                     // 94: edgeward.v1.Topology.Zone
-	(*Topology_Site)(nil),                     // 95: edgeward.v1.Topology.Site
-	(*Topology_Node)(nil),                     // 96: edgeward.v1.Topology.Node
-	(*Keyspace_Feed)(nil),                     // 97: edgeward.v1.Keyspace.Feed
-	(*Keyspace_Home)(nil),                     // 98: edgeward.v1.Keyspace.Home
-	(*NodeStatus_Peer)(nil),                   // 99: edgeward.v1.NodeStatus.Peer
-	(*NodeStatus_Certificate)(nil),            // 100: edgeward.v1.NodeStatus.Certificate
-	(*NodeStatus_Jump)(nil),                   // 101: edgeward.v1.NodeStatus.Jump
-	nil,                                       // 102: edgeward.v1.Stats.ForkedEntry
-	(*ListPartitionsResponse_Entry)(nil),      // 103: edgeward.v1.ListPartitionsResponse.Entry
-	nil,                                       // 104: edgeward.v1.IdentifyClusterResponse.DroppedMsEntry
-	(*TradeRecord_Partner)(nil),               // 105: edgeward.v1.TradeRecord.Partner
-	nil,                                       // 106: edgeward.v1.ExportPartitionResponse.ProvisionalTtlsMsEntry
-	(*ExportChangesResponse_Party)(nil),       // 107: edgeward.v1.ExportChangesResponse.Party
-	(*ExportChangesResponse_Trade)(nil),       // 108: edgeward.v1.ExportChangesResponse.Trade
-	(*ExportChangesResponse_Sum)(nil),         // 109: edgeward.v1.ExportChangesResponse.Sum
-	nil,                                       // 110: edgeward.v1.RestorePartitionRequest.ProvisionalTtlsMsEntry
-	(*InspectPartitionsResponse_Record)(nil),  // 111: edgeward.v1.InspectPartitionsResponse.Record
-	(*InspectPartitionsResponse_Hashes)(nil),  // 112: edgeward.v1.InspectPartitionsResponse.Hashes
-	(*InspectPartitionsResponse_Stretch)(nil), // 113: edgeward.v1.InspectPartitionsResponse.Stretch
-	(*InspectPartitionsResponse_Remnant)(nil), // 114: edgeward.v1.InspectPartitionsResponse.Remnant
-	(*InspectPartitionsResponse_Members)(nil), // 115: edgeward.v1.InspectPartitionsResponse.Members
-	nil,            // 116: edgeward.v1.InspectPartitionsResponse.ZonesEntry
-	nil,            // 117: edgeward.v1.RefoundDirectoryRequest.GenerationsEntry
-	(*Item)(nil),   // 118: edgeward.v1.Item
-	(*Ballot)(nil), // 119: edgeward.v1.Ballot
-	(*Change)(nil), // 120: edgeward.v1.Change
-	(*Intent)(nil), // 121: edgeward.v1.Intent
+	(*NoteForksRequest)(nil),                  // 36: edgeward.v1.NoteForksRequest
+	(*NoteForksResponse)(nil),                 // 37: edgeward.v1.NoteForksResponse
+	(*GetStatusRequest)(nil),                  // 38: edgeward.v1.GetStatusRequest
+	(*NodeStatus)(nil),                        // 39: edgeward.v1.NodeStatus
+	(*Stats)(nil),                             // 40: edgeward.v1.Stats
+	(*Stranded)(nil),                          // 41: edgeward.v1.Stranded
+	(*Totals)(nil),                            // 42: edgeward.v1.Totals
+	(*EventCounts)(nil),                       // 43: edgeward.v1.EventCounts
+	(*GetTopologyFileRequest)(nil),            // 44: edgeward.v1.GetTopologyFileRequest
+	(*TopologyFile)(nil),                      // 45: edgeward.v1.TopologyFile
+	(*SetNodeStateRequest)(nil),               // 46: edgeward.v1.SetNodeStateRequest
+	(*GetRelianceRequest)(nil),                // 47: edgeward.v1.GetRelianceRequest
+	(*Reliance)(nil),                          // 48: edgeward.v1.Reliance
+	(*FinalizeRequest)(nil),                   // 49: edgeward.v1.FinalizeRequest
+	(*FinalizeResponse)(nil),                  // 50: edgeward.v1.FinalizeResponse
+	(*ListPartitionsRequest)(nil),             // 51: edgeward.v1.ListPartitionsRequest
+	(*ListPartitionsResponse)(nil),            // 52: edgeward.v1.ListPartitionsResponse
+	(*Member)(nil),                            // 53: edgeward.v1.Member
+	(*IdentifyClusterRequest)(nil),            // 54: edgeward.v1.IdentifyClusterRequest
+	(*IdentifyClusterResponse)(nil),           // 55: edgeward.v1.IdentifyClusterResponse
+	(*PartitionSummary)(nil),                  // 56: edgeward.v1.PartitionSummary
+	(*TradeRecord)(nil),                       // 57: edgeward.v1.TradeRecord
+	(*TimeRange)(nil),                         // 58: edgeward.v1.TimeRange
+	(*ExportPartitionRequest)(nil),            // 59: edgeward.v1.ExportPartitionRequest
+	(*ExportPartitionResponse)(nil),           // 60: edgeward.v1.ExportPartitionResponse
+	(*ExportChangesRequest)(nil),              // 61: edgeward.v1.ExportChangesRequest
+	(*ExportChangesResponse)(nil),             // 62: edgeward.v1.ExportChangesResponse
+	(*KeepChangesRequest)(nil),                // 63: edgeward.v1.KeepChangesRequest
+	(*KeepChangesResponse)(nil),               // 64: edgeward.v1.KeepChangesResponse
+	(*MarkRecorderRequest)(nil),               // 65: edgeward.v1.MarkRecorderRequest
+	(*MarkRecorderResponse)(nil),              // 66: edgeward.v1.MarkRecorderResponse
+	(*End)(nil),                               // 67: edgeward.v1.End
+	(*Gap)(nil),                               // 68: edgeward.v1.Gap
+	(*TrackRestoreRequest)(nil),               // 69: edgeward.v1.TrackRestoreRequest
+	(*TrackRestoreResponse)(nil),              // 70: edgeward.v1.TrackRestoreResponse
+	(*BeginEditionsRequest)(nil),              // 71: edgeward.v1.BeginEditionsRequest
+	(*Editions)(nil),                          // 72: edgeward.v1.Editions
+	(*AdvanceEditionsRequest)(nil),            // 73: edgeward.v1.AdvanceEditionsRequest
+	(*SealPartitionsRequest)(nil),             // 74: edgeward.v1.SealPartitionsRequest
+	(*SealPartitionsResponse)(nil),            // 75: edgeward.v1.SealPartitionsResponse
+	(*ErasePartitionRequest)(nil),             // 76: edgeward.v1.ErasePartitionRequest
+	(*ErasePartitionResponse)(nil),            // 77: edgeward.v1.ErasePartitionResponse
+	(*RestorePartitionRequest)(nil),           // 78: edgeward.v1.RestorePartitionRequest
+	(*RebuiltEntry)(nil),                      // 79: edgeward.v1.RebuiltEntry
+	(*RestorePartitionResponse)(nil),          // 80: edgeward.v1.RestorePartitionResponse
+	(*GetUnsettledRequest)(nil),               // 81: edgeward.v1.GetUnsettledRequest
+	(*GetUnsettledResponse)(nil),              // 82: edgeward.v1.GetUnsettledResponse
+	(*ListRecordsRequest)(nil),                // 83: edgeward.v1.ListRecordsRequest
+	(*ListRecordsResponse)(nil),               // 84: edgeward.v1.ListRecordsResponse
+	(*ListCopiedNamesRequest)(nil),            // 85: edgeward.v1.ListCopiedNamesRequest
+	(*CopiedName)(nil),                        // 86: edgeward.v1.CopiedName
+	(*ListCopiedNamesResponse)(nil),           // 87: edgeward.v1.ListCopiedNamesResponse
+	(*InspectPartitionsRequest)(nil),          // 88: edgeward.v1.InspectPartitionsRequest
+	(*InspectPartitionsResponse)(nil),         // 89: edgeward.v1.InspectPartitionsResponse
+	(*FenceZoneRequest)(nil),                  // 90: edgeward.v1.FenceZoneRequest
+	(*FenceZoneResponse)(nil),                 // 91: edgeward.v1.FenceZoneResponse
+	(*WriteOffPartitionRequest)(nil),          // 92: edgeward.v1.WriteOffPartitionRequest
+	(*WriteOffPartitionResponse)(nil),         // 93: edgeward.v1.WriteOffPartitionResponse
+	(*RefoundDirectoryRequest)(nil),           // 94: edgeward.v1.RefoundDirectoryRequest
+	(*RefoundDirectoryResponse)(nil),          // 95: edgeward.v1.RefoundDirectoryResponse
+	(*Topology_Zone)(nil),                     // 96: edgeward.v1.Topology.Zone
+	(*Topology_Site)(nil),                     // 97: edgeward.v1.Topology.Site
+	(*Topology_Node)(nil),                     // 98: edgeward.v1.Topology.Node
+	(*Keyspace_Feed)(nil),                     // 99: edgeward.v1.Keyspace.Feed
+	(*Keyspace_Home)(nil),                     // 100: edgeward.v1.Keyspace.Home
+	(*NodeStatus_Peer)(nil),                   // 101: edgeward.v1.NodeStatus.Peer
+	(*NodeStatus_Certificate)(nil),            // 102: edgeward.v1.NodeStatus.Certificate
+	(*NodeStatus_Jump)(nil),                   // 103: edgeward.v1.NodeStatus.Jump
+	nil,                                       // 104: edgeward.v1.Stats.ForkedEntry
+	(*ListPartitionsResponse_Entry)(nil),      // 105: edgeward.v1.ListPartitionsResponse.Entry
+	nil,                                       // 106: edgeward.v1.IdentifyClusterResponse.DroppedMsEntry
+	(*TradeRecord_Partner)(nil),               // 107: edgeward.v1.TradeRecord.Partner
+	nil,                                       // 108: edgeward.v1.ExportPartitionResponse.ProvisionalTtlsMsEntry
+	(*ExportChangesResponse_Party)(nil),       // 109: edgeward.v1.ExportChangesResponse.Party
+	(*ExportChangesResponse_Trade)(nil),       // 110: edgeward.v1.ExportChangesResponse.Trade
+	(*ExportChangesResponse_Sum)(nil),         // 111: edgeward.v1.ExportChangesResponse.Sum
+	nil,                                       // 112: edgeward.v1.RestorePartitionRequest.ProvisionalTtlsMsEntry
+	(*InspectPartitionsResponse_Record)(nil),  // 113: edgeward.v1.InspectPartitionsResponse.Record
+	(*InspectPartitionsResponse_Hashes)(nil),  // 114: edgeward.v1.InspectPartitionsResponse.Hashes
+	(*InspectPartitionsResponse_Stretch)(nil), // 115: edgeward.v1.InspectPartitionsResponse.Stretch
+	(*InspectPartitionsResponse_Remnant)(nil), // 116: edgeward.v1.InspectPartitionsResponse.Remnant
+	(*InspectPartitionsResponse_Members)(nil), // 117: edgeward.v1.InspectPartitionsResponse.Members
+	nil,            // 118: edgeward.v1.InspectPartitionsResponse.ZonesEntry
+	nil,            // 119: edgeward.v1.RefoundDirectoryRequest.GenerationsEntry
+	(*Item)(nil),   // 120: edgeward.v1.Item
+	(*Ballot)(nil), // 121: edgeward.v1.Ballot
+	(*Change)(nil), // 122: edgeward.v1.Change
+	(*Intent)(nil), // 123: edgeward.v1.Intent
 }
 var file_edgeward_v1_cluster_proto_depIdxs = []int32{
-	94,  // 0: edgeward.v1.Topology.zones:type_name -> edgeward.v1.Topology.Zone
+	96,  // 0: edgeward.v1.Topology.zones:type_name -> edgeward.v1.Topology.Zone
 	16,  // 1: edgeward.v1.ListKeyspacesResponse.keyspaces:type_name -> edgeward.v1.Keyspace
-	98,  // 2: edgeward.v1.Keyspace.homes:type_name -> edgeward.v1.Keyspace.Home
+	100, // 2: edgeward.v1.Keyspace.homes:type_name -> edgeward.v1.Keyspace.Home
 	1,   // 3: edgeward.v1.Keyspace.state:type_name -> edgeward.v1.Keyspace.State
-	97,  // 4: edgeward.v1.Keyspace.feed:type_name -> edgeward.v1.Keyspace.Feed
+	99,  // 4: edgeward.v1.Keyspace.feed:type_name -> edgeward.v1.Keyspace.Feed
 	0,   // 5: edgeward.v1.Rule.access:type_name -> edgeward.v1.Access
 	20,  // 6: edgeward.v1.Grant.rules:type_name -> edgeward.v1.Rule
 	20,  // 7: edgeward.v1.SigningKey.rules:type_name -> edgeward.v1.Rule
 	22,  // 8: edgeward.v1.ListSigningKeysResponse.keys:type_name -> edgeward.v1.SigningKey
 	2,   // 9: edgeward.v1.NodeStatus.phase:type_name -> edgeward.v1.NodeStatus.Phase
-	99,  // 10: edgeward.v1.NodeStatus.peers:type_name -> edgeward.v1.NodeStatus.Peer
-	38,  // 11: edgeward.v1.NodeStatus.stats:type_name -> edgeward.v1.Stats
-	40,  // 12: edgeward.v1.NodeStatus.totals:type_name -> edgeward.v1.Totals
-	41,  // 13: edgeward.v1.NodeStatus.events:type_name -> edgeward.v1.EventCounts
-	100, // 14: edgeward.v1.NodeStatus.certificates:type_name -> edgeward.v1.NodeStatus.Certificate
-	101, // 15: edgeward.v1.NodeStatus.refused_jump:type_name -> edgeward.v1.NodeStatus.Jump
-	39,  // 16: edgeward.v1.Stats.stranded:type_name -> edgeward.v1.Stranded
-	102, // 17: edgeward.v1.Stats.forked:type_name -> edgeward.v1.Stats.ForkedEntry
+	101, // 10: edgeward.v1.NodeStatus.peers:type_name -> edgeward.v1.NodeStatus.Peer
+	40,  // 11: edgeward.v1.NodeStatus.stats:type_name -> edgeward.v1.Stats
+	42,  // 12: edgeward.v1.NodeStatus.totals:type_name -> edgeward.v1.Totals
+	43,  // 13: edgeward.v1.NodeStatus.events:type_name -> edgeward.v1.EventCounts
+	102, // 14: edgeward.v1.NodeStatus.certificates:type_name -> edgeward.v1.NodeStatus.Certificate
+	103, // 15: edgeward.v1.NodeStatus.refused_jump:type_name -> edgeward.v1.NodeStatus.Jump
+	41,  // 16: edgeward.v1.Stats.stranded:type_name -> edgeward.v1.Stranded
+	104, // 17: edgeward.v1.Stats.forked:type_name -> edgeward.v1.Stats.ForkedEntry
 	4,   // 18: edgeward.v1.SetNodeStateRequest.state:type_name -> edgeward.v1.SetNodeStateRequest.State
-	103, // 19: edgeward.v1.ListPartitionsResponse.entries:type_name -> edgeward.v1.ListPartitionsResponse.Entry
-	103, // 20: edgeward.v1.ListPartitionsResponse.registries:type_name -> edgeward.v1.ListPartitionsResponse.Entry
-	111, // 21: edgeward.v1.ListPartitionsResponse.epitaphs:type_name -> edgeward.v1.InspectPartitionsResponse.Record
-	104, // 22: edgeward.v1.IdentifyClusterResponse.dropped_ms:type_name -> edgeward.v1.IdentifyClusterResponse.DroppedMsEntry
-	56,  // 23: edgeward.v1.PartitionSummary.issue_times:type_name -> edgeward.v1.TimeRange
-	55,  // 24: edgeward.v1.PartitionSummary.trades:type_name -> edgeward.v1.TradeRecord
-	105, // 25: edgeward.v1.TradeRecord.partners:type_name -> edgeward.v1.TradeRecord.Partner
+	105, // 19: edgeward.v1.ListPartitionsResponse.entries:type_name -> edgeward.v1.ListPartitionsResponse.Entry
+	105, // 20: edgeward.v1.ListPartitionsResponse.registries:type_name -> edgeward.v1.ListPartitionsResponse.Entry
+	113, // 21: edgeward.v1.ListPartitionsResponse.epitaphs:type_name -> edgeward.v1.InspectPartitionsResponse.Record
+	106, // 22: edgeward.v1.IdentifyClusterResponse.dropped_ms:type_name -> edgeward.v1.IdentifyClusterResponse.DroppedMsEntry
+	58,  // 23: edgeward.v1.PartitionSummary.issue_times:type_name -> edgeward.v1.TimeRange
+	57,  // 24: edgeward.v1.PartitionSummary.trades:type_name -> edgeward.v1.TradeRecord
+	107, // 25: edgeward.v1.TradeRecord.partners:type_name -> edgeward.v1.TradeRecord.Partner
 	5,   // 26: edgeward.v1.ExportPartitionRequest.part:type_name -> edgeward.v1.ExportPartitionRequest.Part
-	54,  // 27: edgeward.v1.ExportPartitionResponse.summary:type_name -> edgeward.v1.PartitionSummary
-	118, // 28: edgeward.v1.ExportPartitionResponse.items:type_name -> edgeward.v1.Item
-	106, // 29: edgeward.v1.ExportPartitionResponse.provisional_ttls_ms:type_name -> edgeward.v1.ExportPartitionResponse.ProvisionalTtlsMsEntry
-	119, // 30: edgeward.v1.ExportPartitionResponse.stamp:type_name -> edgeward.v1.Ballot
-	66,  // 31: edgeward.v1.ExportPartitionResponse.gaps:type_name -> edgeward.v1.Gap
-	65,  // 32: edgeward.v1.ExportPartitionResponse.ends:type_name -> edgeward.v1.End
-	120, // 33: edgeward.v1.ExportChangesResponse.changes:type_name -> edgeward.v1.Change
-	108, // 34: edgeward.v1.ExportChangesResponse.trades:type_name -> edgeward.v1.ExportChangesResponse.Trade
-	54,  // 35: edgeward.v1.ExportChangesResponse.expiries:type_name -> edgeward.v1.PartitionSummary
-	109, // 36: edgeward.v1.ExportChangesResponse.sums:type_name -> edgeward.v1.ExportChangesResponse.Sum
+	56,  // 27: edgeward.v1.ExportPartitionResponse.summary:type_name -> edgeward.v1.PartitionSummary
+	120, // 28: edgeward.v1.ExportPartitionResponse.items:type_name -> edgeward.v1.Item
+	108, // 29: edgeward.v1.ExportPartitionResponse.provisional_ttls_ms:type_name -> edgeward.v1.ExportPartitionResponse.ProvisionalTtlsMsEntry
+	121, // 30: edgeward.v1.ExportPartitionResponse.stamp:type_name -> edgeward.v1.Ballot
+	68,  // 31: edgeward.v1.ExportPartitionResponse.gaps:type_name -> edgeward.v1.Gap
+	67,  // 32: edgeward.v1.ExportPartitionResponse.ends:type_name -> edgeward.v1.End
+	122, // 33: edgeward.v1.ExportChangesResponse.changes:type_name -> edgeward.v1.Change
+	110, // 34: edgeward.v1.ExportChangesResponse.trades:type_name -> edgeward.v1.ExportChangesResponse.Trade
+	56,  // 35: edgeward.v1.ExportChangesResponse.expiries:type_name -> edgeward.v1.PartitionSummary
+	111, // 36: edgeward.v1.ExportChangesResponse.sums:type_name -> edgeward.v1.ExportChangesResponse.Sum
 	16,  // 37: edgeward.v1.BeginEditionsRequest.keyspaces:type_name -> edgeward.v1.Keyspace
 	6,   // 38: edgeward.v1.Editions.stage:type_name -> edgeward.v1.Editions.Stage
 	7,   // 39: edgeward.v1.AdvanceEditionsRequest.step:type_name -> edgeward.v1.AdvanceEditionsRequest.Step
 	8,   // 40: edgeward.v1.RestorePartitionRequest.replaces:type_name -> edgeward.v1.RestorePartitionRequest.Replaces
-	54,  // 41: edgeward.v1.RestorePartitionRequest.source:type_name -> edgeward.v1.PartitionSummary
-	118, // 42: edgeward.v1.RestorePartitionRequest.items:type_name -> edgeward.v1.Item
-	110, // 43: edgeward.v1.RestorePartitionRequest.provisional_ttls_ms:type_name -> edgeward.v1.RestorePartitionRequest.ProvisionalTtlsMsEntry
-	77,  // 44: edgeward.v1.RestorePartitionRequest.entries:type_name -> edgeward.v1.RebuiltEntry
+	56,  // 41: edgeward.v1.RestorePartitionRequest.source:type_name -> edgeward.v1.PartitionSummary
+	120, // 42: edgeward.v1.RestorePartitionRequest.items:type_name -> edgeward.v1.Item
+	112, // 43: edgeward.v1.RestorePartitionRequest.provisional_ttls_ms:type_name -> edgeward.v1.RestorePartitionRequest.ProvisionalTtlsMsEntry
+	79,  // 44: edgeward.v1.RestorePartitionRequest.entries:type_name -> edgeward.v1.RebuiltEntry
 	9,   // 45: edgeward.v1.RestorePartitionRequest.guard:type_name -> edgeward.v1.RestorePartitionRequest.Guard
 	10,  // 46: edgeward.v1.RestorePartitionResponse.outcome:type_name -> edgeward.v1.RestorePartitionResponse.Outcome
-	55,  // 47: edgeward.v1.RestorePartitionResponse.trades:type_name -> edgeward.v1.TradeRecord
-	84,  // 48: edgeward.v1.ListCopiedNamesResponse.names:type_name -> edgeward.v1.CopiedName
-	119, // 49: edgeward.v1.InspectPartitionsRequest.saved_stamp:type_name -> edgeward.v1.Ballot
-	111, // 50: edgeward.v1.InspectPartitionsResponse.records:type_name -> edgeward.v1.InspectPartitionsResponse.Record
-	116, // 51: edgeward.v1.InspectPartitionsResponse.zones:type_name -> edgeward.v1.InspectPartitionsResponse.ZonesEntry
-	117, // 52: edgeward.v1.RefoundDirectoryRequest.generations:type_name -> edgeward.v1.RefoundDirectoryRequest.GenerationsEntry
-	51,  // 53: edgeward.v1.RefoundDirectoryRequest.members:type_name -> edgeward.v1.Member
-	95,  // 54: edgeward.v1.Topology.Zone.sites:type_name -> edgeward.v1.Topology.Site
-	96,  // 55: edgeward.v1.Topology.Site.nodes:type_name -> edgeward.v1.Topology.Node
+	57,  // 47: edgeward.v1.RestorePartitionResponse.trades:type_name -> edgeward.v1.TradeRecord
+	86,  // 48: edgeward.v1.ListCopiedNamesResponse.names:type_name -> edgeward.v1.CopiedName
+	121, // 49: edgeward.v1.InspectPartitionsRequest.saved_stamp:type_name -> edgeward.v1.Ballot
+	113, // 50: edgeward.v1.InspectPartitionsResponse.records:type_name -> edgeward.v1.InspectPartitionsResponse.Record
+	118, // 51: edgeward.v1.InspectPartitionsResponse.zones:type_name -> edgeward.v1.InspectPartitionsResponse.ZonesEntry
+	119, // 52: edgeward.v1.RefoundDirectoryRequest.generations:type_name -> edgeward.v1.RefoundDirectoryRequest.GenerationsEntry
+	53,  // 53: edgeward.v1.RefoundDirectoryRequest.members:type_name -> edgeward.v1.Member
+	97,  // 54: edgeward.v1.Topology.Zone.sites:type_name -> edgeward.v1.Topology.Site
+	98,  // 55: edgeward.v1.Topology.Site.nodes:type_name -> edgeward.v1.Topology.Node
 	3,   // 56: edgeward.v1.NodeStatus.Certificate.kind:type_name -> edgeward.v1.NodeStatus.Certificate.Kind
-	119, // 57: edgeward.v1.ListPartitionsResponse.Entry.floor:type_name -> edgeward.v1.Ballot
-	51,  // 58: edgeward.v1.ListPartitionsResponse.Entry.members:type_name -> edgeward.v1.Member
-	107, // 59: edgeward.v1.ExportChangesResponse.Trade.others:type_name -> edgeward.v1.ExportChangesResponse.Party
-	121, // 60: edgeward.v1.InspectPartitionsResponse.Record.live_intents:type_name -> edgeward.v1.Intent
-	115, // 61: edgeward.v1.InspectPartitionsResponse.Record.members:type_name -> edgeward.v1.InspectPartitionsResponse.Members
-	119, // 62: edgeward.v1.InspectPartitionsResponse.Record.floor:type_name -> edgeward.v1.Ballot
-	114, // 63: edgeward.v1.InspectPartitionsResponse.Record.remnant:type_name -> edgeward.v1.InspectPartitionsResponse.Remnant
+	121, // 57: edgeward.v1.ListPartitionsResponse.Entry.floor:type_name -> edgeward.v1.Ballot
+	53,  // 58: edgeward.v1.ListPartitionsResponse.Entry.members:type_name -> edgeward.v1.Member
+	109, // 59: edgeward.v1.ExportChangesResponse.Trade.others:type_name -> edgeward.v1.ExportChangesResponse.Party
+	123, // 60: edgeward.v1.InspectPartitionsResponse.Record.live_intents:type_name -> edgeward.v1.Intent
+	117, // 61: edgeward.v1.InspectPartitionsResponse.Record.members:type_name -> edgeward.v1.InspectPartitionsResponse.Members
+	121, // 62: edgeward.v1.InspectPartitionsResponse.Record.floor:type_name -> edgeward.v1.Ballot
+	116, // 63: edgeward.v1.InspectPartitionsResponse.Record.remnant:type_name -> edgeward.v1.InspectPartitionsResponse.Remnant
 	11,  // 64: edgeward.v1.InspectPartitionsResponse.Record.health:type_name -> edgeward.v1.InspectPartitionsResponse.Health
-	112, // 65: edgeward.v1.InspectPartitionsResponse.Record.hashes:type_name -> edgeward.v1.InspectPartitionsResponse.Hashes
-	113, // 66: edgeward.v1.InspectPartitionsResponse.Hashes.stretches:type_name -> edgeward.v1.InspectPartitionsResponse.Stretch
-	119, // 67: edgeward.v1.InspectPartitionsResponse.Stretch.ballot:type_name -> edgeward.v1.Ballot
-	119, // 68: edgeward.v1.InspectPartitionsResponse.Remnant.stamp:type_name -> edgeward.v1.Ballot
-	51,  // 69: edgeward.v1.InspectPartitionsResponse.Members.members:type_name -> edgeward.v1.Member
+	114, // 65: edgeward.v1.InspectPartitionsResponse.Record.hashes:type_name -> edgeward.v1.InspectPartitionsResponse.Hashes
+	115, // 66: edgeward.v1.InspectPartitionsResponse.Hashes.stretches:type_name -> edgeward.v1.InspectPartitionsResponse.Stretch
+	121, // 67: edgeward.v1.InspectPartitionsResponse.Stretch.ballot:type_name -> edgeward.v1.Ballot
+	121, // 68: edgeward.v1.InspectPartitionsResponse.Remnant.stamp:type_name -> edgeward.v1.Ballot
+	53,  // 69: edgeward.v1.InspectPartitionsResponse.Members.members:type_name -> edgeward.v1.Member
 	12,  // 70: edgeward.v1.Cluster.GetTopology:input_type -> edgeward.v1.GetTopologyRequest
-	36,  // 71: edgeward.v1.Cluster.GetStatus:input_type -> edgeward.v1.GetStatusRequest
+	38,  // 71: edgeward.v1.Cluster.GetStatus:input_type -> edgeward.v1.GetStatusRequest
 	14,  // 72: edgeward.v1.Cluster.ListKeyspaces:input_type -> edgeward.v1.ListKeyspacesRequest
 	16,  // 73: edgeward.v1.Cluster.CreateKeyspace:input_type -> edgeward.v1.Keyspace
 	17,  // 74: edgeward.v1.Cluster.AlterKeyspace:input_type -> edgeward.v1.AlterKeyspaceRequest
 	18,  // 75: edgeward.v1.Cluster.DropKeyspace:input_type -> edgeward.v1.DropKeyspaceRequest
-	49,  // 76: edgeward.v1.Cluster.ListPartitions:input_type -> edgeward.v1.ListPartitionsRequest
+	51,  // 76: edgeward.v1.Cluster.ListPartitions:input_type -> edgeward.v1.ListPartitionsRequest
 	23,  // 77: edgeward.v1.Cluster.ListSigningKeys:input_type -> edgeward.v1.ListSigningKeysRequest
 	22,  // 78: edgeward.v1.Cluster.AddSigningKey:input_type -> edgeward.v1.SigningKey
 	25,  // 79: edgeward.v1.Cluster.RetireSigningKey:input_type -> edgeward.v1.RetireSigningKeyRequest
 	26,  // 80: edgeward.v1.Cluster.RevokeToken:input_type -> edgeward.v1.RevokeTokenRequest
-	42,  // 81: edgeward.v1.Cluster.GetTopologyFile:input_type -> edgeward.v1.GetTopologyFileRequest
-	43,  // 82: edgeward.v1.Cluster.ApplyTopologyFile:input_type -> edgeward.v1.TopologyFile
-	44,  // 83: edgeward.v1.Cluster.SetNodeState:input_type -> edgeward.v1.SetNodeStateRequest
-	45,  // 84: edgeward.v1.Cluster.GetReliance:input_type -> edgeward.v1.GetRelianceRequest
-	47,  // 85: edgeward.v1.Cluster.Finalize:input_type -> edgeward.v1.FinalizeRequest
+	44,  // 81: edgeward.v1.Cluster.GetTopologyFile:input_type -> edgeward.v1.GetTopologyFileRequest
+	45,  // 82: edgeward.v1.Cluster.ApplyTopologyFile:input_type -> edgeward.v1.TopologyFile
+	46,  // 83: edgeward.v1.Cluster.SetNodeState:input_type -> edgeward.v1.SetNodeStateRequest
+	47,  // 84: edgeward.v1.Cluster.GetReliance:input_type -> edgeward.v1.GetRelianceRequest
+	49,  // 85: edgeward.v1.Cluster.Finalize:input_type -> edgeward.v1.FinalizeRequest
 	28,  // 86: edgeward.v1.Cluster.Vouch:input_type -> edgeward.v1.VouchRequest
 	30,  // 87: edgeward.v1.Cluster.AcceptTime:input_type -> edgeward.v1.AcceptTimeRequest
 	32,  // 88: edgeward.v1.Cluster.InstallCertificate:input_type -> edgeward.v1.InstallCertificateRequest
 	34,  // 89: edgeward.v1.Cluster.OpenSuccessor:input_type -> edgeward.v1.OpenSuccessorRequest
-	52,  // 90: edgeward.v1.Cluster.IdentifyCluster:input_type -> edgeward.v1.IdentifyClusterRequest
-	57,  // 91: edgeward.v1.Cluster.ExportPartition:input_type -> edgeward.v1.ExportPartitionRequest
-	59,  // 92: edgeward.v1.Cluster.ExportChanges:input_type -> edgeward.v1.ExportChangesRequest
-	61,  // 93: edgeward.v1.Cluster.KeepChanges:input_type -> edgeward.v1.KeepChangesRequest
-	63,  // 94: edgeward.v1.Cluster.MarkRecorder:input_type -> edgeward.v1.MarkRecorderRequest
-	67,  // 95: edgeward.v1.Cluster.TrackRestore:input_type -> edgeward.v1.TrackRestoreRequest
-	69,  // 96: edgeward.v1.Cluster.BeginEditions:input_type -> edgeward.v1.BeginEditionsRequest
-	71,  // 97: edgeward.v1.Cluster.AdvanceEditions:input_type -> edgeward.v1.AdvanceEditionsRequest
-	72,  // 98: edgeward.v1.Cluster.SealPartitions:input_type -> edgeward.v1.SealPartitionsRequest
-	74,  // 99: edgeward.v1.Cluster.ErasePartition:input_type -> edgeward.v1.ErasePartitionRequest
-	76,  // 100: edgeward.v1.Cluster.RestorePartition:input_type -> edgeward.v1.RestorePartitionRequest
-	79,  // 101: edgeward.v1.Cluster.GetUnsettled:input_type -> edgeward.v1.GetUnsettledRequest
-	81,  // 102: edgeward.v1.Cluster.ListRecords:input_type -> edgeward.v1.ListRecordsRequest
-	83,  // 103: edgeward.v1.Cluster.ListCopiedNames:input_type -> edgeward.v1.ListCopiedNamesRequest
-	86,  // 104: edgeward.v1.Cluster.InspectPartitions:input_type -> edgeward.v1.InspectPartitionsRequest
-	88,  // 105: edgeward.v1.Cluster.FenceZone:input_type -> edgeward.v1.FenceZoneRequest
-	90,  // 106: edgeward.v1.Cluster.WriteOffPartition:input_type -> edgeward.v1.WriteOffPartitionRequest
-	92,  // 107: edgeward.v1.Cluster.RefoundDirectory:input_type -> edgeward.v1.RefoundDirectoryRequest
-	13,  // 108: edgeward.v1.Cluster.GetTopology:output_type -> edgeward.v1.Topology
-	37,  // 109: edgeward.v1.Cluster.GetStatus:output_type -> edgeward.v1.NodeStatus
-	15,  // 110: edgeward.v1.Cluster.ListKeyspaces:output_type -> edgeward.v1.ListKeyspacesResponse
-	16,  // 111: edgeward.v1.Cluster.CreateKeyspace:output_type -> edgeward.v1.Keyspace
-	16,  // 112: edgeward.v1.Cluster.AlterKeyspace:output_type -> edgeward.v1.Keyspace
-	19,  // 113: edgeward.v1.Cluster.DropKeyspace:output_type -> edgeward.v1.DropKeyspaceResponse
-	50,  // 114: edgeward.v1.Cluster.ListPartitions:output_type -> edgeward.v1.ListPartitionsResponse
-	24,  // 115: edgeward.v1.Cluster.ListSigningKeys:output_type -> edgeward.v1.ListSigningKeysResponse
-	22,  // 116: edgeward.v1.Cluster.AddSigningKey:output_type -> edgeward.v1.SigningKey
-	22,  // 117: edgeward.v1.Cluster.RetireSigningKey:output_type -> edgeward.v1.SigningKey
-	27,  // 118: edgeward.v1.Cluster.RevokeToken:output_type -> edgeward.v1.RevokeTokenResponse
-	43,  // 119: edgeward.v1.Cluster.GetTopologyFile:output_type -> edgeward.v1.TopologyFile
-	43,  // 120: edgeward.v1.Cluster.ApplyTopologyFile:output_type -> edgeward.v1.TopologyFile
-	43,  // 121: edgeward.v1.Cluster.SetNodeState:output_type -> edgeward.v1.TopologyFile
-	46,  // 122: edgeward.v1.Cluster.GetReliance:output_type -> edgeward.v1.Reliance
-	48,  // 123: edgeward.v1.Cluster.Finalize:output_type -> edgeward.v1.FinalizeResponse
-	29,  // 124: edgeward.v1.Cluster.Vouch:output_type -> edgeward.v1.VouchResponse
-	31,  // 125: edgeward.v1.Cluster.AcceptTime:output_type -> edgeward.v1.AcceptTimeResponse
-	33,  // 126: edgeward.v1.Cluster.InstallCertificate:output_type -> edgeward.v1.InstallCertificateResponse
-	35,  // 127: edgeward.v1.Cluster.OpenSuccessor:output_type -> edgeward.v1.OpenSuccessorResponse
-	53,  // 128: edgeward.v1.Cluster.IdentifyCluster:output_type -> edgeward.v1.IdentifyClusterResponse
-	58,  // 129: edgeward.v1.Cluster.ExportPartition:output_type -> edgeward.v1.ExportPartitionResponse
-	60,  // 130: edgeward.v1.Cluster.ExportChanges:output_type -> edgeward.v1.ExportChangesResponse
-	62,  // 131: edgeward.v1.Cluster.KeepChanges:output_type -> edgeward.v1.KeepChangesResponse
-	64,  // 132: edgeward.v1.Cluster.MarkRecorder:output_type -> edgeward.v1.MarkRecorderResponse
-	68,  // 133: edgeward.v1.Cluster.TrackRestore:output_type -> edgeward.v1.TrackRestoreResponse
-	70,  // 134: edgeward.v1.Cluster.BeginEditions:output_type -> edgeward.v1.Editions
-	70,  // 135: edgeward.v1.Cluster.AdvanceEditions:output_type -> edgeward.v1.Editions
-	73,  // 136: edgeward.v1.Cluster.SealPartitions:output_type -> edgeward.v1.SealPartitionsResponse
-	75,  // 137: edgeward.v1.Cluster.ErasePartition:output_type -> edgeward.v1.ErasePartitionResponse
-	78,  // 138: edgeward.v1.Cluster.RestorePartition:output_type -> edgeward.v1.RestorePartitionResponse
-	80,  // 139: edgeward.v1.Cluster.GetUnsettled:output_type -> edgeward.v1.GetUnsettledResponse
-	82,  // 140: edgeward.v1.Cluster.ListRecords:output_type -> edgeward.v1.ListRecordsResponse
-	85,  // 141: edgeward.v1.Cluster.ListCopiedNames:output_type -> edgeward.v1.ListCopiedNamesResponse
-	87,  // 142: edgeward.v1.Cluster.InspectPartitions:output_type -> edgeward.v1.InspectPartitionsResponse
-	89,  // 143: edgeward.v1.Cluster.FenceZone:output_type -> edgeward.v1.FenceZoneResponse
-	91,  // 144: edgeward.v1.Cluster.WriteOffPartition:output_type -> edgeward.v1.WriteOffPartitionResponse
-	93,  // 145: edgeward.v1.Cluster.RefoundDirectory:output_type -> edgeward.v1.RefoundDirectoryResponse
-	108, // [108:146] is the sub-list for method output_type
-	70,  // [70:108] is the sub-list for method input_type
+	36,  // 90: edgeward.v1.Cluster.NoteForks:input_type -> edgeward.v1.NoteForksRequest
+	54,  // 91: edgeward.v1.Cluster.IdentifyCluster:input_type -> edgeward.v1.IdentifyClusterRequest
+	59,  // 92: edgeward.v1.Cluster.ExportPartition:input_type -> edgeward.v1.ExportPartitionRequest
+	61,  // 93: edgeward.v1.Cluster.ExportChanges:input_type -> edgeward.v1.ExportChangesRequest
+	63,  // 94: edgeward.v1.Cluster.KeepChanges:input_type -> edgeward.v1.KeepChangesRequest
+	65,  // 95: edgeward.v1.Cluster.MarkRecorder:input_type -> edgeward.v1.MarkRecorderRequest
+	69,  // 96: edgeward.v1.Cluster.TrackRestore:input_type -> edgeward.v1.TrackRestoreRequest
+	71,  // 97: edgeward.v1.Cluster.BeginEditions:input_type -> edgeward.v1.BeginEditionsRequest
+	73,  // 98: edgeward.v1.Cluster.AdvanceEditions:input_type -> edgeward.v1.AdvanceEditionsRequest
+	74,  // 99: edgeward.v1.Cluster.SealPartitions:input_type -> edgeward.v1.SealPartitionsRequest
+	76,  // 100: edgeward.v1.Cluster.ErasePartition:input_type -> edgeward.v1.ErasePartitionRequest
+	78,  // 101: edgeward.v1.Cluster.RestorePartition:input_type -> edgeward.v1.RestorePartitionRequest
+	81,  // 102: edgeward.v1.Cluster.GetUnsettled:input_type -> edgeward.v1.GetUnsettledRequest
+	83,  // 103: edgeward.v1.Cluster.ListRecords:input_type -> edgeward.v1.ListRecordsRequest
+	85,  // 104: edgeward.v1.Cluster.ListCopiedNames:input_type -> edgeward.v1.ListCopiedNamesRequest
+	88,  // 105: edgeward.v1.Cluster.InspectPartitions:input_type -> edgeward.v1.InspectPartitionsRequest
+	90,  // 106: edgeward.v1.Cluster.FenceZone:input_type -> edgeward.v1.FenceZoneRequest
+	92,  // 107: edgeward.v1.Cluster.WriteOffPartition:input_type -> edgeward.v1.WriteOffPartitionRequest
+	94,  // 108: edgeward.v1.Cluster.RefoundDirectory:input_type -> edgeward.v1.RefoundDirectoryRequest
+	13,  // 109: edgeward.v1.Cluster.GetTopology:output_type -> edgeward.v1.Topology
+	39,  // 110: edgeward.v1.Cluster.GetStatus:output_type -> edgeward.v1.NodeStatus
+	15,  // 111: edgeward.v1.Cluster.ListKeyspaces:output_type -> edgeward.v1.ListKeyspacesResponse
+	16,  // 112: edgeward.v1.Cluster.CreateKeyspace:output_type -> edgeward.v1.Keyspace
+	16,  // 113: edgeward.v1.Cluster.AlterKeyspace:output_type -> edgeward.v1.Keyspace
+	19,  // 114: edgeward.v1.Cluster.DropKeyspace:output_type -> edgeward.v1.DropKeyspaceResponse
+	52,  // 115: edgeward.v1.Cluster.ListPartitions:output_type -> edgeward.v1.ListPartitionsResponse
+	24,  // 116: edgeward.v1.Cluster.ListSigningKeys:output_type -> edgeward.v1.ListSigningKeysResponse
+	22,  // 117: edgeward.v1.Cluster.AddSigningKey:output_type -> edgeward.v1.SigningKey
+	22,  // 118: edgeward.v1.Cluster.RetireSigningKey:output_type -> edgeward.v1.SigningKey
+	27,  // 119: edgeward.v1.Cluster.RevokeToken:output_type -> edgeward.v1.RevokeTokenResponse
+	45,  // 120: edgeward.v1.Cluster.GetTopologyFile:output_type -> edgeward.v1.TopologyFile
+	45,  // 121: edgeward.v1.Cluster.ApplyTopologyFile:output_type -> edgeward.v1.TopologyFile
+	45,  // 122: edgeward.v1.Cluster.SetNodeState:output_type -> edgeward.v1.TopologyFile
+	48,  // 123: edgeward.v1.Cluster.GetReliance:output_type -> edgeward.v1.Reliance
+	50,  // 124: edgeward.v1.Cluster.Finalize:output_type -> edgeward.v1.FinalizeResponse
+	29,  // 125: edgeward.v1.Cluster.Vouch:output_type -> edgeward.v1.VouchResponse
+	31,  // 126: edgeward.v1.Cluster.AcceptTime:output_type -> edgeward.v1.AcceptTimeResponse
+	33,  // 127: edgeward.v1.Cluster.InstallCertificate:output_type -> edgeward.v1.InstallCertificateResponse
+	35,  // 128: edgeward.v1.Cluster.OpenSuccessor:output_type -> edgeward.v1.OpenSuccessorResponse
+	37,  // 129: edgeward.v1.Cluster.NoteForks:output_type -> edgeward.v1.NoteForksResponse
+	55,  // 130: edgeward.v1.Cluster.IdentifyCluster:output_type -> edgeward.v1.IdentifyClusterResponse
+	60,  // 131: edgeward.v1.Cluster.ExportPartition:output_type -> edgeward.v1.ExportPartitionResponse
+	62,  // 132: edgeward.v1.Cluster.ExportChanges:output_type -> edgeward.v1.ExportChangesResponse
+	64,  // 133: edgeward.v1.Cluster.KeepChanges:output_type -> edgeward.v1.KeepChangesResponse
+	66,  // 134: edgeward.v1.Cluster.MarkRecorder:output_type -> edgeward.v1.MarkRecorderResponse
+	70,  // 135: edgeward.v1.Cluster.TrackRestore:output_type -> edgeward.v1.TrackRestoreResponse
+	72,  // 136: edgeward.v1.Cluster.BeginEditions:output_type -> edgeward.v1.Editions
+	72,  // 137: edgeward.v1.Cluster.AdvanceEditions:output_type -> edgeward.v1.Editions
+	75,  // 138: edgeward.v1.Cluster.SealPartitions:output_type -> edgeward.v1.SealPartitionsResponse
+	77,  // 139: edgeward.v1.Cluster.ErasePartition:output_type -> edgeward.v1.ErasePartitionResponse
+	80,  // 140: edgeward.v1.Cluster.RestorePartition:output_type -> edgeward.v1.RestorePartitionResponse
+	82,  // 141: edgeward.v1.Cluster.GetUnsettled:output_type -> edgeward.v1.GetUnsettledResponse
+	84,  // 142: edgeward.v1.Cluster.ListRecords:output_type -> edgeward.v1.ListRecordsResponse
+	87,  // 143: edgeward.v1.Cluster.ListCopiedNames:output_type -> edgeward.v1.ListCopiedNamesResponse
+	89,  // 144: edgeward.v1.Cluster.InspectPartitions:output_type -> edgeward.v1.InspectPartitionsResponse
+	91,  // 145: edgeward.v1.Cluster.FenceZone:output_type -> edgeward.v1.FenceZoneResponse
+	93,  // 146: edgeward.v1.Cluster.WriteOffPartition:output_type -> edgeward.v1.WriteOffPartitionResponse
+	95,  // 147: edgeward.v1.Cluster.RefoundDirectory:output_type -> edgeward.v1.RefoundDirectoryResponse
+	109, // [109:148] is the sub-list for method output_type
+	70,  // [70:109] is the sub-list for method input_type
 	70,  // [70:70] is the sub-list for extension type_name
 	70,  // [70:70] is the sub-list for extension extendee
 	0,   // [0:70] is the sub-list for field type_name
@@ -8977,25 +9077,25 @@ func file_edgeward_v1_cluster_proto_init() {
 	file_edgeward_v1_cluster_proto_msgTypes[7].OneofWrappers = []any{}
 	file_edgeward_v1_cluster_proto_msgTypes[10].OneofWrappers = []any{}
 	file_edgeward_v1_cluster_proto_msgTypes[16].OneofWrappers = []any{}
-	file_edgeward_v1_cluster_proto_msgTypes[34].OneofWrappers = []any{}
-	file_edgeward_v1_cluster_proto_msgTypes[38].OneofWrappers = []any{}
-	file_edgeward_v1_cluster_proto_msgTypes[42].OneofWrappers = []any{}
-	file_edgeward_v1_cluster_proto_msgTypes[46].OneofWrappers = []any{}
-	file_edgeward_v1_cluster_proto_msgTypes[54].OneofWrappers = []any{}
-	file_edgeward_v1_cluster_proto_msgTypes[55].OneofWrappers = []any{}
-	file_edgeward_v1_cluster_proto_msgTypes[59].OneofWrappers = []any{}
-	file_edgeward_v1_cluster_proto_msgTypes[68].OneofWrappers = []any{}
+	file_edgeward_v1_cluster_proto_msgTypes[36].OneofWrappers = []any{}
+	file_edgeward_v1_cluster_proto_msgTypes[40].OneofWrappers = []any{}
+	file_edgeward_v1_cluster_proto_msgTypes[44].OneofWrappers = []any{}
+	file_edgeward_v1_cluster_proto_msgTypes[48].OneofWrappers = []any{}
+	file_edgeward_v1_cluster_proto_msgTypes[56].OneofWrappers = []any{}
+	file_edgeward_v1_cluster_proto_msgTypes[57].OneofWrappers = []any{}
+	file_edgeward_v1_cluster_proto_msgTypes[61].OneofWrappers = []any{}
 	file_edgeward_v1_cluster_proto_msgTypes[70].OneofWrappers = []any{}
-	file_edgeward_v1_cluster_proto_msgTypes[73].OneofWrappers = []any{}
-	file_edgeward_v1_cluster_proto_msgTypes[91].OneofWrappers = []any{}
-	file_edgeward_v1_cluster_proto_msgTypes[99].OneofWrappers = []any{}
+	file_edgeward_v1_cluster_proto_msgTypes[72].OneofWrappers = []any{}
+	file_edgeward_v1_cluster_proto_msgTypes[75].OneofWrappers = []any{}
+	file_edgeward_v1_cluster_proto_msgTypes[93].OneofWrappers = []any{}
+	file_edgeward_v1_cluster_proto_msgTypes[101].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_edgeward_v1_cluster_proto_rawDesc), len(file_edgeward_v1_cluster_proto_rawDesc)),
 			NumEnums:      12,
-			NumMessages:   106,
+			NumMessages:   108,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

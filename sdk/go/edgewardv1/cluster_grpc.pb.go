@@ -43,6 +43,7 @@ const (
 	Cluster_AcceptTime_FullMethodName         = "/edgeward.v1.Cluster/AcceptTime"
 	Cluster_InstallCertificate_FullMethodName = "/edgeward.v1.Cluster/InstallCertificate"
 	Cluster_OpenSuccessor_FullMethodName      = "/edgeward.v1.Cluster/OpenSuccessor"
+	Cluster_NoteForks_FullMethodName          = "/edgeward.v1.Cluster/NoteForks"
 	Cluster_IdentifyCluster_FullMethodName    = "/edgeward.v1.Cluster/IdentifyCluster"
 	Cluster_ExportPartition_FullMethodName    = "/edgeward.v1.Cluster/ExportPartition"
 	Cluster_ExportChanges_FullMethodName      = "/edgeward.v1.Cluster/ExportChanges"
@@ -117,6 +118,8 @@ type ClusterClient interface {
 	InstallCertificate(ctx context.Context, in *InstallCertificateRequest, opts ...grpc.CallOption) (*InstallCertificateResponse, error)
 	// The key to a node's next certificate, once that is due. Only nodes may ask.
 	OpenSuccessor(ctx context.Context, in *OpenSuccessorRequest, opts ...grpc.CallOption) (*OpenSuccessorResponse, error)
+	// Has this very node record that the caller has forks, once the root serves. Only nodes may ask.
+	NoteForks(ctx context.Context, in *NoteForksRequest, opts ...grpc.CallOption) (*NoteForksResponse, error)
 	// The random ID that tells this cluster from any other of the same name. The first call draws it.
 	IdentifyCluster(ctx context.Context, in *IdentifyClusterRequest, opts ...grpc.CallOption) (*IdentifyClusterResponse, error)
 	// One page of a partition. Unlike a scan, it does not draw the partition towards the caller.
@@ -368,6 +371,16 @@ func (c *clusterClient) OpenSuccessor(ctx context.Context, in *OpenSuccessorRequ
 	return out, nil
 }
 
+func (c *clusterClient) NoteForks(ctx context.Context, in *NoteForksRequest, opts ...grpc.CallOption) (*NoteForksResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(NoteForksResponse)
+	err := c.cc.Invoke(ctx, Cluster_NoteForks_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *clusterClient) IdentifyCluster(ctx context.Context, in *IdentifyClusterRequest, opts ...grpc.CallOption) (*IdentifyClusterResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(IdentifyClusterResponse)
@@ -602,6 +615,8 @@ type ClusterServer interface {
 	InstallCertificate(context.Context, *InstallCertificateRequest) (*InstallCertificateResponse, error)
 	// The key to a node's next certificate, once that is due. Only nodes may ask.
 	OpenSuccessor(context.Context, *OpenSuccessorRequest) (*OpenSuccessorResponse, error)
+	// Has this very node record that the caller has forks, once the root serves. Only nodes may ask.
+	NoteForks(context.Context, *NoteForksRequest) (*NoteForksResponse, error)
 	// The random ID that tells this cluster from any other of the same name. The first call draws it.
 	IdentifyCluster(context.Context, *IdentifyClusterRequest) (*IdentifyClusterResponse, error)
 	// One page of a partition. Unlike a scan, it does not draw the partition towards the caller.
@@ -712,6 +727,9 @@ func (UnimplementedClusterServer) InstallCertificate(context.Context, *InstallCe
 }
 func (UnimplementedClusterServer) OpenSuccessor(context.Context, *OpenSuccessorRequest) (*OpenSuccessorResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method OpenSuccessor not implemented")
+}
+func (UnimplementedClusterServer) NoteForks(context.Context, *NoteForksRequest) (*NoteForksResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method NoteForks not implemented")
 }
 func (UnimplementedClusterServer) IdentifyCluster(context.Context, *IdentifyClusterRequest) (*IdentifyClusterResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method IdentifyCluster not implemented")
@@ -1148,6 +1166,24 @@ func _Cluster_OpenSuccessor_Handler(srv interface{}, ctx context.Context, dec fu
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Cluster_NoteForks_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(NoteForksRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ClusterServer).NoteForks(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Cluster_NoteForks_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ClusterServer).NoteForks(ctx, req.(*NoteForksRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Cluster_IdentifyCluster_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(IdentifyClusterRequest)
 	if err := dec(in); err != nil {
@@ -1558,6 +1594,10 @@ var Cluster_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "OpenSuccessor",
 			Handler:    _Cluster_OpenSuccessor_Handler,
+		},
+		{
+			MethodName: "NoteForks",
+			Handler:    _Cluster_NoteForks_Handler,
 		},
 		{
 			MethodName: "IdentifyCluster",

@@ -84,7 +84,8 @@ use tower::{Layer, Service, ServiceExt};
 use self::backlog::{Backlog, Backlogs};
 pub(crate) use self::cluster::{
     NameCopies, OwnHost, announce_arrival, announce_forks, announce_host, announce_returns,
-    drop_replication, finish_restores, note_read_editions, note_setbacks, renew_when_due,
+    drop_replication, finish_restores, keep_words, note_read_editions, note_setbacks,
+    renew_when_due,
 };
 pub use self::cluster::{proposed_host, settled_host};
 use self::connection::{Connection, NodeProof, SharedTurns};

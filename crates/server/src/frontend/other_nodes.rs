@@ -14,7 +14,7 @@ use edgeward_api::console_client::ConsoleClient;
 use edgeward_api::get_overview_request::Scope;
 use edgeward_api::{
     GetOverviewRequest, GetStatusRequest, GetUnsettledRequest, GetUnsettledResponse, NodeStatus,
-    OpenSuccessorRequest, Overview,
+    NoteForksRequest, OpenSuccessorRequest, Overview,
 };
 use edgeward_topology::NodeId;
 use hyper_util::rt::TokioIo;
@@ -79,6 +79,15 @@ impl OtherNodes {
             Ok(ClusterClient::new(self.channel(node).await?).get_unsettled(request).await?)
         };
         self.within(limit, node, ask).await
+    }
+
+    /// Likewise: tells it that this node has forks.
+    pub(super) async fn note_forks(&self, node: NodeId, limit: Duration) -> Option<()> {
+        let ask = async {
+            let request = self.request(NoteForksRequest { node: self.handle.me().0.into() })?;
+            Ok(ClusterClient::new(self.channel(node).await?).note_forks(request).await?)
+        };
+        self.within(limit, node, ask).await.map(drop)
     }
 
     /// Likewise: the key to this node's successor that is `due` then.

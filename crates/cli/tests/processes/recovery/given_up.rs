@@ -125,6 +125,45 @@ async fn a_zone_that_falls_silent_with_forks_is_removed_only_if_their_loss_is_ac
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn so_is_one_that_had_its_forks_only_while_the_root_was_down() {
+    let cluster = TestCluster::running(4, &[]);
+    let ((_, backup), zone) = (ahead_of_its_backup(&cluster).await, cluster.zone("z2"));
+    give_up(&cluster, "z2", &format!("--from {backup}"));
+    cluster.start_and_wait();
+    for node in &zone {
+        cluster.until_logged(*node, "recorded whether this node has forks has_any=true");
+    }
+    zone.iter().for_each(|node| cluster.kill(*node).unwrap());
+    // The catalog is now as if they had never had any.
+    cluster.run("cluster drain z2 --accept-loss --no-wait");
+    cluster.run("cluster undrain z2");
+
+    let others = ["z0", "z1", "z3"].map(|it| cluster.zone(it));
+    let (holders, rest) = (others.each_ref().map(|it| it[0]), others.each_ref().map(|it| &it[1..]));
+    let words = |of| {
+        let has =
+            |it: &&NodeId| cluster.data_folder(of).join(format!("forks-of-{}", it.0)).exists();
+        zone.iter().filter(has).count()
+    };
+    rest.concat().iter().for_each(|node| cluster.pause(*node).unwrap());
+    zone.iter().for_each(|node| cluster.start(*node).unwrap());
+    until("their words", || holders.iter().any(|it| words(*it) == zone.len()));
+    zone.iter().chain(&holders).for_each(|node| cluster.kill(*node).unwrap());
+    rest.concat().iter().for_each(|node| cluster.resume(*node).unwrap());
+    holders.iter().for_each(|node| cluster.start(*node).unwrap());
+    until("their record", || holders.iter().all(|it| words(*it) == 0));
+
+    cluster.run("cluster drain z2 --no-wait");
+    until("a refusal for the forks", || {
+        let output = cluster.operator("cluster remove z2").output().unwrap();
+        assert!(!output.status.success(), "{output:?}");
+        String::from_utf8_lossy(&output.stderr).contains("when it last answered")
+    });
+    cluster.run_to_last("cluster drain z2 --accept-loss");
+    cluster.run("cluster remove z2");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_match_that_no_other_zone_knew_of_is_kept() {
     let cluster = TestCluster::running(3, &[]);
     let game = issue(&cluster.client_at("z2-s0").await, "local", HOUR).await;

@@ -2,22 +2,22 @@
 //!
 //! **The rule: a node's last word counts.** One that answers must have counted its forks, and found none. Each keeps that word
 //! in the catalog for when it is silent, drained or not, and only an operator who accepts the loss takes it out.
+//! While the root does not take it, [other nodes keep it](unrecorded_forks).
 
 use std::collections::BTreeMap;
-use std::time::Duration;
+use std::pin::pin;
 
 use edgeward_api::NodeStatus;
 use edgeward_api::node_status::Phase;
 use edgeward_node::{Catalog, Level};
 use edgeward_topology::NodeId;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use super::catalog::change_catalog_as_node;
+use super::unrecorded_forks::{self, ATTEMPT_TIMEOUT, PAUSE};
 use crate::NodeHandle;
-
-const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(5);
-/// A copy that is forked only until it has been judged is seldom seen twice.
-const PAUSE: Duration = Duration::from_millis(500);
+use crate::frontend::other_nodes::OtherNodes;
+use crate::tls::Tls;
 
 /// `None` while it has yet to count. One that serves must have counted since the drain began, like every node.
 fn count(status: &NodeStatus) -> Option<u64> {
@@ -26,8 +26,8 @@ fn count(status: &NodeStatus) -> Option<u64> {
 }
 
 /// Corrects the catalog whenever that is wrong about whether this node has forks.
-pub(crate) async fn announce_forks(handle: NodeHandle) {
-    let (me, mut last) = (handle.me(), None);
+pub(crate) async fn announce_forks(handle: NodeHandle, tls: Option<Tls>) {
+    let (me, others, mut last) = (handle.me(), OtherNodes::new(handle.clone(), tls), None);
     loop {
         sleep(PAUSE).await;
         let word = handle.status().and_then(|it| {
@@ -42,7 +42,15 @@ pub(crate) async fn announce_forks(handle: NodeHandle) {
                 it.note_forks(me, has_any);
                 Ok(())
             };
-            if let Err(error) = change_catalog_as_node(&handle, ATTEMPT_TIMEOUT, note).await {
+            let mut attempt = pin!(change_catalog_as_node(&handle, ATTEMPT_TIMEOUT, note));
+            let soon = timeout(PAUSE, &mut attempt).await.ok();
+            let tell = async {
+                if has_any && !matches!(soon, Some(Ok(_))) {
+                    unrecorded_forks::tell_others(&handle, &others).await;
+                }
+            };
+            let rest = async { if let Some(it) = soon.clone() { it } else { attempt.await } };
+            if let (Err(error), ()) = tokio::join!(rest, tell) {
                 tracing::info!(%error, has_any, "cannot yet record whether this node has forks");
             } else {
                 tracing::info!(has_any, "recorded whether this node has forks");
@@ -56,6 +64,9 @@ pub(super) fn obstacle(
     statuses: &BTreeMap<NodeId, NodeStatus>,
     catalog: &Catalog,
 ) -> Option<String> {
+    let has_told = |node: &NodeId| {
+        statuses.values().any(|it| it.unrecorded_forks.contains(&u32::from(node.0)))
+    };
     nodes.iter().find_map(|node| match statuses.get(node).map(count) {
         Some(Some(0)) => None,
         Some(Some(forks)) => Some(format!(
@@ -63,7 +74,7 @@ pub(super) fn obstacle(
              with `edgeward forks release`"
         )),
         Some(None) => Some(format!("{node} has yet to count what it holds")),
-        None => catalog.had_forks(*node).then(|| {
+        None => (catalog.had_forks(*node) || has_told(node)).then(|| {
             format!(
                 "{node} had forked replicas when it last answered: start it, and save them with \
                  `edgeward forks release`. If its disk is gone, give them up with `edgeward cluster \
@@ -96,5 +107,10 @@ mod tests {
         assert!(is_safe(Phase::Serving, &[]));
         assert!(!is_safe(Phase::Serving, &[("local".into(), 1)]));
         assert!(!is_safe(Phase::Opening, &[]) && !is_safe(Phase::Checking, &[]));
+
+        let holder = NodeStatus { unrecorded_forks: vec![0], ..Default::default() };
+        let statuses = BTreeMap::from([(NodeId(1), holder)]);
+        assert!(obstacle(&[NodeId(0)], &statuses, &catalog).is_some());
+        assert_eq!(obstacle(&[NodeId(2)], &statuses, &catalog), None);
     }
 }

@@ -32,6 +32,7 @@ mod setbacks;
 mod signing_keys;
 mod status;
 mod trade_records;
+mod unrecorded_forks;
 mod unreplicated;
 mod unsettled;
 mod unwritten;
@@ -59,6 +60,7 @@ pub(crate) use self::renewal::renew_when_due;
 pub(crate) use self::returns::{announce_arrival, announce_returns};
 pub(crate) use self::setbacks::note_setbacks;
 pub(super) use self::status::status;
+pub(crate) use self::unrecorded_forks::keep_words;
 pub(crate) use self::unreplicated::drop_replication;
 use super::answers::number;
 use super::caller::Caller;
@@ -230,6 +232,14 @@ impl Cluster for Service {
     ) -> Answer<api::OpenSuccessorResponse> {
         let (caller, tls) = (Caller::of(&request)?, self.tls.as_ref());
         Ok(Response::new(renewal::open_successor(&caller, tls, request.into_inner()).await?))
+    }
+
+    async fn note_forks(
+        &self,
+        request: Request<api::NoteForksRequest>,
+    ) -> Answer<api::NoteForksResponse> {
+        unrecorded_forks::take_word(&*Caller::of(&request)?, request.into_inner())?;
+        Ok(Response::new(api::NoteForksResponse {}))
     }
 
     async fn get_reliance(

@@ -44,6 +44,7 @@ pub(crate) fn status(handle: &NodeHandle) -> api::NodeStatus {
         newest_level: newest.number(),
         level: catalog.level.number(),
         certificates: handle.terms().map_or(Vec::new(), |it| it.report(&catalog.topology, now)),
+        unrecorded_forks: handle.unrecorded_forks().borrow().iter().copied().map(number).collect(),
         ..Default::default()
     };
     let Some(status) = handle.status() else {
