@@ -9,7 +9,7 @@
 //! `untold` gives a feed the ends of the matches that are not restored.
 //! `follow` appends a feed to a `trail`, whose records `replay` lays over images: for `roll`, to take lost partitions forward, and for a `rewind` to any moment.
 //! `chain` judges whether they lead there, and the recorder's `progress` vouches for a moment before a loss.
-//! `reach` says which times a trail has, and `upkeep` gives it backups and prunes it. `scrub` takes erased values out of what that keeps. A `partial` answer says what it lacks.
+//! `reach` says which times a trail has, `dating` where its reading begins, and `upkeep` gives it backups and prunes it. `scrub` takes erased values out of what that keeps. A `partial` answer says what it lacks.
 //! A `last_copy` may be later than a trail. `dealings` finishes the trades of what is rolled, and `partners` names those that stay cut.
 //! `schedule` keeps a series of backups, `lines` exports JSON lines, and `import` loads them. `sites` places what is loaded. `dropping` removes a keyspace.
 //! `erase` removes a partition, and notes that among the `erasures` that restores heed.
@@ -23,6 +23,7 @@ mod clock;
 mod contents;
 mod cut;
 mod damage;
+mod dating;
 mod dealings;
 mod directory;
 mod dropping;

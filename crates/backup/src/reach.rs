@@ -24,6 +24,8 @@ pub(crate) enum Note {
     /// At the first time, the cluster said that the trail had every change from before the second.
     /// It also names the last file so far, which no other does.
     Passed(u64, u64, String),
+    /// At this time there were so many files whose names have no agreed time, from the first time to the last.
+    Dated { at_ms: u64, first_ms: u64, last_ms: u64, count: u64 },
 }
 
 /// A stretch of time in which a keyspace's feed kept every change for the trail.
@@ -60,6 +62,12 @@ impl Note {
             ["passed", at_ms, ms, last] => {
                 Self::Passed(at_ms.parse().ok()?, ms.parse().ok()?, last.replace('_', "/"))
             }
+            ["dated", at_ms, first_ms, last_ms, count] => Self::Dated {
+                at_ms: at_ms.parse().ok()?,
+                first_ms: first_ms.parse().ok()?,
+                last_ms: last_ms.parse().ok()?,
+                count: count.parse().ok()?,
+            },
             _ => return None,
         })
     }
@@ -68,7 +76,7 @@ impl Note {
     pub(crate) fn span(&self) -> Option<(u64, &str)> {
         match self {
             Self::Joining(number, group) | Self::Joined(number, group, _) => Some((*number, group)),
-            Self::Gap(_) | Self::Pruned(_) | Self::Scrubbed(..) | Self::Passed(..) => None,
+            _ => None,
         }
     }
 }
@@ -84,6 +92,9 @@ impl fmt::Display for Note {
             Self::Passed(at_ms, ms, last) => {
                 write!(formatter, "passed.{at_ms}.{ms}.{}", last.replace('/', "_"))
             }
+            Self::Dated { at_ms, first_ms, last_ms, count } => {
+                write!(formatter, "dated.{at_ms}.{first_ms}.{last_ms}.{count}")
+            }
         }
     }
 }
@@ -94,7 +105,7 @@ impl Reach {
         let (mut this, mut starts) = (Self::default(), BTreeMap::new());
         for note in notes {
             match note {
-                Note::Joining(..) | Note::Scrubbed(..) => {}
+                Note::Joining(..) | Note::Scrubbed(..) | Note::Dated { .. } => {}
                 Note::Joined(number, group, ms) => {
                     let since_ms = starts.entry((*number, &**group)).or_insert(*ms);
                     *since_ms = u64::min(*since_ms, *ms);

@@ -4,6 +4,7 @@
 //! before it, since no version shows that a partition's whole life is missing. `reach` says which times it has.
 //!
 //! **The rule: a file is passed over for its date only if that is the cluster's.** The name of such an hour ends in `Z`.
+//! `dating` has the others.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -19,7 +20,8 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use prost::Message;
 use serde::{Deserialize, Serialize};
 
-use crate::clock::Now;
+use crate::clock::{Clock, Now};
+use crate::dating::{SKEW_MS, Unagreed};
 use crate::image::edition_number;
 use crate::reach::{Note, Reach};
 use crate::replay::copy;
@@ -32,8 +34,6 @@ const LABEL: &str = "recorder.json";
 const MAGIC: &[u8] = b"edgeward trail 1\n";
 /// What the first file has in place of that name.
 const FIRST: &str = "none";
-/// How far the agreed time may have gone back since a backup.
-const SKEW_MS: u64 = 600_000;
 /// What is kept besides, where a date is some machine's.
 const UNSURE_MS: u64 = 24 * HOUR_MS;
 const HOUR_MS: u64 = 3_600_000;
@@ -223,8 +223,7 @@ impl Trail {
     /// Its time, and its name within the trail.
     pub(crate) async fn last_file(&self) -> Result<Option<(u64, String)>> {
         for hour in self.place.children().await?.iter().rev() {
-            let timed = hour.files().await?.into_iter().filter_map(|it| Some((time_of(&it)?, it)));
-            if let Some((time_ms, file)) = timed.max() {
+            if let Some((time_ms, file)) = files_of(hour).await?.map(|it| (it.0, it.2)).max() {
                 return Ok(Some((time_ms, format!("{}/{file}", hour.file_name()))));
             }
         }
@@ -254,16 +253,18 @@ impl Trail {
         let (start_ms, (_, notes)) = (times_ms.start, self.notes().await?);
         let (times_ms, mut files) =
             (times_ms.start.saturating_sub(SKEW_MS)..times_ms.end, Vec::new());
-        for hour in self.place.children().await? {
-            let first_ms = if is_agreed(&hour) { times_ms.start } else { 0 };
-            if *hour.file_name() >= *hour_of(first_ms) {
-                let timed =
-                    hour.files().await?.into_iter().filter_map(|it| Some((time_of(&it)?, it)));
-                let wanted =
-                    timed.filter(|(time_ms, _)| (first_ms..times_ms.end).contains(time_ms));
-                files.extend(wanted.map(|(time_ms, file)| (time_ms, hour.clone(), file)));
-            }
+        let (agreed, others): (Vec<_>, Vec<_>) =
+            self.place.children().await?.into_iter().partition(is_agreed);
+        for hour in &others {
+            files.extend(files_of(hour).await?);
         }
+        let unagreed = Unagreed::new(files.iter().map(|it| it.0).collect(), &notes);
+        let tail = unagreed.tail(times_ms.start);
+        files.retain(|it| tail.has_unagreed(it.0));
+        for hour in agreed.iter().filter(|it| *it.file_name() >= *hour_of(tail.agreed_from_ms)) {
+            files.extend(files_of(hour).await?.filter(|it| it.0 >= tail.agreed_from_ms));
+        }
+        files.retain(|it| it.0 < times_ms.end);
         files.sort_by_key(|(time_ms, ..)| *time_ms);
         let read = async |(time_ms, hour, file): (u64, Place, String)| {
             let bytes = hour.read(&file).await?;
@@ -385,16 +386,49 @@ impl Trail {
         Ok(())
     }
 
+    /// Notes that the files which have no agreed time are there by now.
+    pub(crate) async fn date(&self, clock: &Clock) -> Result<()> {
+        let (mut hours, (_, notes)) = (self.place.children().await?, self.notes().await?);
+        hours.retain(|it| !is_agreed(it));
+        let noted = BTreeSet::from_iter(notes.iter().filter_map(hour_dated_by));
+        // Only the last two can have grown, unless a clock has gone back. What stays undated is read.
+        for (age, hour) in hours.iter().rev().enumerate() {
+            if age < 2 || !noted.contains(hour.file_name()) {
+                let files = Unagreed::new(files_of(hour).await?.map(|it| it.0).collect(), &notes);
+                let now = clock.now();
+                if let Some(note) = files.note(now.ms).filter(|_| now.is_agreed) {
+                    self.note(&note).await?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// The hours that this backup has no use for, oldest first.
+    async fn spent(&self, base: &Manifest) -> Result<Vec<Place>> {
+        let unsure_ms = base.started_ms.saturating_sub(UNSURE_MS);
+        let from_ms = base.trail_from_ms().saturating_sub(SKEW_MS).max(unsure_ms);
+        let (mut hours, mut named_ms) = (self.place.children().await?, BTreeMap::new());
+        if !hours.iter().any(|it| is_before(it, from_ms)) {
+            return Ok(Vec::new());
+        }
+        for hour in hours.iter().filter(|it| !is_agreed(it) && !is_before(it, unsure_ms)) {
+            let times_ms = Vec::from_iter(files_of(hour).await?.map(|it| it.0));
+            named_ms.insert(hour.file_name().to_owned(), times_ms);
+        }
+        let all_ms = named_ms.values().flatten().copied().collect();
+        let unagreed = Unagreed::new(all_ms, &self.notes().await?.1);
+        let tail = unagreed.tail(from_ms);
+        hours.retain(|hour| match named_ms.get(hour.file_name()) {
+            Some(own) => is_before(hour, from_ms) && !own.iter().any(|it| tail.has_unagreed(*it)),
+            None => is_before(hour, tail.agreed_from_ms.max(unsure_ms)),
+        });
+        Ok(hours)
+    }
+
     /// Deletes the hours that this backup has no use for, and returns them.
     pub(crate) async fn prune(&self, base: &Manifest) -> Result<Vec<Place>> {
-        let is_spent = |hour: &Place| {
-            let margin_ms = if base.agreed_time && is_agreed(hour) { SKEW_MS } else { UNSURE_MS };
-            let first = hour_of(base.started_ms.saturating_sub(margin_ms));
-            let name = hour.file_name().trim_end_matches('Z');
-            name.len() == first.len() && *name < *first
-        };
-        let mut hours = self.place.children().await?;
-        hours.retain(is_spent);
+        let hours = self.spent(base).await?;
         if !hours.is_empty() {
             self.note(&Note::Pruned(base.started_ms)).await?;
         }
@@ -403,6 +437,7 @@ impl Trail {
         }
         for note in self.notes().await?.1.into_iter().filter(|_| !hours.is_empty()) {
             if matches!(note, Note::Gap(ms) | Note::Pruned(ms) | Note::Scrubbed(ms, _) | Note::Passed(ms, ..) if ms < base.started_ms)
+                || matches!(note, Note::Dated { at_ms, last_ms, .. } if at_ms.max(last_ms) + UNSURE_MS + HOUR_MS < base.started_ms)
             {
                 self.place.delete(&note.to_string()).await?;
             }
@@ -413,6 +448,21 @@ impl Trail {
 
 fn is_agreed(hour: &Place) -> bool {
     hour.file_name().ends_with('Z')
+}
+
+fn is_before(hour: &Place, time_ms: u64) -> bool {
+    let (name, first) = (hour.file_name().trim_end_matches('Z'), hour_of(time_ms));
+    name.len() == first.len() && *name < *first
+}
+
+fn hour_dated_by(note: &Note) -> Option<String> {
+    let Note::Dated { first_ms, .. } = note else { return None };
+    Some(hour_of(*first_ms))
+}
+
+/// Each with the time in its name.
+async fn files_of(hour: &Place) -> Result<impl Iterator<Item = (u64, Place, String)>> {
+    Ok(hour.files().await?.into_iter().filter_map(|it| Some((time_of(&it)?, hour.clone(), it))))
 }
 
 /// Such as `20270101T04`.
@@ -493,6 +543,54 @@ mod tests {
         let trail = with_two_records(&folder, slow).await?;
         assert!(trail.prune(&base(NOW_MS)).await?.is_empty());
         assert_eq!(count_from(&trail, NOW_MS).await?, 2);
+        Ok(())
+    }
+
+    /// Files are written at these true minutes. A recorder's clock is that many off, or it has the agreed time.
+    /// Returns the minutes of those that are read for a backup at `base_min`, which is the same after pruning.
+    async fn read_of(files: &[(i64, Option<i64>)], base_min: i64, dates: bool) -> Result<Vec<i64>> {
+        let (folder, clock) = (tempfile::tempdir()?, Clock::default());
+        let trail = Trail::new(&Place::open(&folder.path().to_string_lossy())?, "local", "ours");
+        let ms = |minute: i64| NOW_MS.saturating_add_signed(minute * 60_000);
+        for &(minute, error) in files {
+            let now = Now { ms: ms(minute + error.unwrap_or(0)), is_agreed: error.is_none() };
+            if now.is_agreed && dates {
+                clock.set(now.ms);
+                trail.date(&clock).await?;
+            }
+            let record = FeedRecord { version: minute as u64, ..FeedRecord::default() };
+            trail.append(vec![record], now, String::new()).await?;
+        }
+        let read = async || {
+            let mut all = BTreeSet::new();
+            let keep = |_, it: FeedRecord| _ = all.insert(it.version as i64);
+            trail.visit(ms(base_min)..u64::MAX, |_, _| {}, keep).await.map(|_| Vec::from_iter(all))
+        };
+        let before = read().await?;
+        trail.prune(&base(ms(base_min))).await?;
+        assert_eq!(read().await?, before, "{files:?}, pruned for {base_min}");
+        Ok(before)
+    }
+
+    #[tokio::test]
+    async fn what_is_read_is_all_that_was_written_from_some_moment_on() -> Result<()> {
+        let minutes = [0, 15, 30, 45, 70, 130, 200];
+        for (unagreed, error) in (0..32).flat_map(|it| [(it, 0), (it, -180), (it, 180)]) {
+            let file = |(at, it)| (it, (unagreed & (1 << at) != 0).then_some(error));
+            let files = Vec::from_iter(minutes.into_iter().enumerate().map(file));
+            for (base_min, dates) in [(28, true), (60, true), (190, true), (190, error > 0)] {
+                let read = read_of(&files, base_min, dates).await?;
+                let has_all = minutes.iter().all(|it| *it < base_min || read.contains(it));
+                assert!(has_all && minutes.ends_with(&read), "{files:?} at {base_min}: {read:?}");
+            }
+        }
+        Ok(())
+    }
+
+    #[tokio::test]
+    async fn files_that_a_note_has_dated_are_not_read_for_a_later_backup() -> Result<()> {
+        let files = [(0, Some(0)), (1, Some(0)), (2, None), (100, None), (200, None)];
+        assert_eq!(read_of(&files, 190, true).await?, [200]);
         Ok(())
     }
 

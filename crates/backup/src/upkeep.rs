@@ -69,6 +69,8 @@ impl Rest {
 
 impl Upkeep<'_> {
     pub(crate) async fn run(&self, keep: Duration) -> Result<Kept> {
+        self.admin.now(self.trail.keyspace()).await?;
+        self.trail.date(&self.admin.clock).await?;
         let followed = self.followed().await?;
         let all = Vec::from_iter(&followed.trails);
         let (taken, has_own) = match self.has_base(&followed, &all).await? {
