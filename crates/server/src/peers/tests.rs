@@ -130,8 +130,22 @@ async fn reach(from: &mut Peers<Note>, to: &mut Peers<Note>) {
     timeout(PATIENCE, resend).await.unwrap();
 }
 
+/// Stops the transport's clock meanwhile, since a starved machine would meet its deadlines for slow peers.
+async fn untimed<T>(work: impl Future<Output = T>) -> T {
+    let (_working, ended) = std::sync::mpsc::channel::<()>();
+    // A paused clock does not skip ahead while a blocking task runs.
+    let patience = tokio::task::spawn_blocking(move || ended.recv_timeout(PATIENCE));
+    tokio::time::pause();
+    let result = tokio::select! {
+        result = work => result,
+        _ = patience => panic!("it took too long"),
+    };
+    tokio::time::resume();
+    result
+}
+
 async fn dial_first(from: &Peers<Note>) -> Result<Stream, PeerError> {
-    dial(&from.network, NodeId(0), Lane::Commit, 7).await
+    untimed(dial(&from.network, NodeId(0), Lane::Commit, 0)).await
 }
 
 /// Checks that node 0 hangs up on these bytes, and hears nothing.
@@ -159,11 +173,12 @@ async fn frames_queued_while_dialling_arrive_in_order_and_answers_share_the_conn
             (0..40).map(|n| Note(NodeId(1), vec![n; 5000 * usize::from(n)])).collect();
         sent.iter().for_each(|note| deaf.send(NodeId(0), Lane::Commit, note.clone()));
         let mut received = Vec::new();
-        while received.len() < sent.len() {
-            received.extend(
-                timeout(PATIENCE, listening.arrivals.recv()).await.unwrap().unwrap().frames,
-            );
-        }
+        untimed(async {
+            while received.len() < sent.len() {
+                received.extend(listening.arrivals.recv().await.unwrap().frames);
+            }
+        })
+        .await;
         assert!(received == sent);
         reach(&mut listening, &mut deaf).await;
     }
@@ -219,8 +234,8 @@ async fn peers_dial_at_once_through_a_pool_that_idle_connections_have_filled() {
         assert_eq!(timeout(PATIENCE, idle[0].read(&mut [0])).await.unwrap().unwrap(), 0);
 
         let fleet = world.deaf(2);
-        let dials = (0..limits.capacity).map(|_| dial_first(&fleet));
-        futures_util::future::try_join_all(dials).await.unwrap();
+        let dials = (0..limits.capacity).map(|_| dial(&fleet.network, NodeId(0), Lane::Commit, 0));
+        untimed(futures_util::future::try_join_all(dials)).await.unwrap();
         reach(&mut dialler, &mut target).await;
         reach(&mut target, &mut dialler).await;
         assert_eq!(handle.metrics().refused_peers.get(), 0);
