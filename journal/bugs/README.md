@@ -506,7 +506,7 @@ Checks that were wrong, too kind, or dependent on timing.
 - [A match that finished in its birth zone comes back with a backup](an-end-that-stayed-at-home.md). Open: its fix lost live matches, and was undone.
 - [The last copies of a lost directory were read only for their ends](entries-dropped-unread.md).
 - [A test sometimes lost two zones at once](two-zones-in-one-test.md).
-- [Two fresh seeds stuck](two-seeds-that-stuck.md). Open.
+- [Two fresh seeds stuck](two-seeds-that-stuck.md). One is open.
 - [Two ways in which a given-up zone still drops its copies](copies-that-a-given-up-zone-still-drops.md). Open.
 - [Dead keepers hold up a move between live zones](a-move-that-keepers-hold-up.md). Open.
 - [One request ID paid twice](one-id-paid-twice.md).

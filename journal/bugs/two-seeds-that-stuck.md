@@ -1,6 +1,6 @@
 # Two fresh seeds stuck
 
-**Who found it.** Fresh seeds, on `872a9060` and `34a1c113`. Both are open, and neither lost a write or gave a wrong answer before it stuck.
+**Who found it.** Fresh seeds, on `872a9060` and `34a1c113`. The first is open, and the second was the check's fault. Neither lost a write or gave a wrong answer before it stuck.
 
 | seed | how it showed | what is known |
 |---|---|---|
@@ -9,7 +9,14 @@
 
 A third, 300013697, later failed as the second did: n7's pages were still there 10 s after the balancer had moved the partition. It is not traced.
 
-**Tests.** The expected failures in `seeds::known_issues`.
+## The second, again
+
+Seed 740001344 failed in the same way on `5ec1c273`, and we followed it. The balancer made five moves in the 70 s after the clients had ended, each of another partition. The last came 0.9 s before the end of the second rest.
+The old leader dropped its replica within 3 ms, but a node saves that only once its log has been still for 5 s. So nothing had been left, and the check was wrong: it gave a rest to the moves of the first rest alone.
+
+Each replica that has just ended now gets one rest, in up to three rounds. Pages may stay no longer than before. The check now asks that moves end within 120 s, where it asked for 60.
+
+**Tests.** `a_move_at_the_end_of_a_later_rest_gets_one_too`, which the old check fails, and two that both must fail: `pages_that_stay_are_reported` and `a_partition_that_never_rests_is_reported`.
 
 ## The first, again
 

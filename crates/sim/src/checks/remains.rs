@@ -13,32 +13,45 @@ use crate::{Cluster, Violation};
 const QUIET_MS: u64 = 40_000;
 /// A node saves the drop of a replica once its log has been still for 5 s, so not at once.
 const RECENT_MS: u64 = 10_000;
+/// The balancer takes its time, but a cluster whose partitions still move after so many has not come to rest.
+const MORE_RESTS: u32 = 3;
+
+type Replicas = Vec<(NodeId, PartitionId)>;
 
 impl Cluster {
     /// Lets a settled cluster rest, and then looks on each disk for state that nothing needs.
     pub fn check_remains(&mut self) -> Result<(), Violation> {
         self.wait(QUIET_MS - RECENT_MS)?;
+        let (mut remains, mut recent) = self.rest()?;
+        // The balancer may have moved a partition a moment ago. So may a match that never began have retired.
+        // What they left gets more time, once, and no more than `QUIET_MS` in all.
+        for _ in 0..MORE_RESTS {
+            if remains.is_empty() || remains != recent {
+                break;
+            }
+            self.wait(QUIET_MS - 2 * RECENT_MS)?;
+            let excused = remains;
+            (remains, recent) = self.rest()?;
+            recent.retain(|it| !excused.contains(it));
+        }
+        let oldest = remains.iter().find(|it| !recent.contains(it)).or(remains.first());
+        oldest.map_or(Ok(()), |(node, partition)| {
+            Err(Violation::Stuck(format!("{partition} has left pages on the disk of {node}")))
+        })
+    }
+
+    /// Waits for `RECENT_MS`. Returns the remains, and those of them whose replicas ended meanwhile.
+    fn rest(&mut self) -> Result<(Replicas, Replicas), Violation> {
         let held = self.held();
         let (begun, floors) =
             (Vec::from_iter(self.checks.agreement.partitions()), self.generations());
         self.wait(RECENT_MS)?;
-        // The balancer may have moved a partition a moment ago. So may a match that never began
-        // have retired. What they left gets more time, but no more than `QUIET_MS` in all, and
-        // after that nothing is excused.
-        let mut remains = self.remains();
-        let later = self.generations();
+        let (remains, later) = (self.remains(), self.generations());
         let has_just_ended = |it: &(_, _)| floors.get(it).is_none_or(|then| later[it] > *then);
         let is_recent =
             |it: &(_, _)| held.contains(it) || !begun.contains(&it.1) && has_just_ended(it);
-        if !remains.is_empty() && remains.iter().all(is_recent) {
-            self.wait(QUIET_MS - RECENT_MS)?;
-            remains = self.remains();
-        } else {
-            remains.retain(|it| !held.contains(it));
-        }
-        remains.first().map_or(Ok(()), |(node, partition)| {
-            Err(Violation::Stuck(format!("{partition} has left pages on the disk of {node}")))
-        })
+        let recent = remains.iter().copied().filter(is_recent).collect();
+        Ok((remains, recent))
     }
 
     /// A fork needs a cause: an operator's word for old disks, or a partition that was given up.
@@ -55,7 +68,7 @@ impl Cluster {
     }
 
     /// The replicas that hold data.
-    fn held(&self) -> Vec<(NodeId, PartitionId)> {
+    fn held(&self) -> Replicas {
         let nodes = self.all().iter().filter_map(|id| Some((id, self.node(id)?)));
         let replicas = nodes.flat_map(|(id, node)| node.replicas().map(move |it| (id, it)));
         let holding = replicas.filter(|(_, replica)| !replica.acceptor().log().is_empty());
@@ -71,11 +84,11 @@ impl Cluster {
     }
 
     /// The replicas that hold no data, and yet have pages on disk.
-    fn remains(&self) -> Vec<(NodeId, PartitionId)> {
+    fn remains(&self) -> Replicas {
         self.well().iter().flat_map(|node| self.remains_on(node)).collect()
     }
 
-    fn remains_on(&self, id: NodeId) -> Vec<(NodeId, PartitionId)> {
+    fn remains_on(&self, id: NodeId) -> Replicas {
         let copy = Drive::new(0);
         copy.restore(&self.machines[id.index()].drive.snapshot());
         // A disk that a fault has damaged may not open.
@@ -108,12 +121,40 @@ mod tests {
         let mut cluster = Cluster::start(Plan::calm([2, 3, 1], &[Tolerance::LOCAL]))?;
         cluster.put(0)?;
         cluster.check_remains()?;
-        let far = (cluster.all() - cluster.members(0)).iter().next().expect("there are six");
-        let site = cluster.site_of(far);
+        move_after(&mut cluster, milliseconds, true);
+        Ok(cluster)
+    }
+
+    fn move_after(cluster: &mut Cluster, milliseconds: u64, is_away: bool) {
+        let zone = if is_away { cluster.all() - cluster.members(0) } else { cluster.members(0) };
+        let site = cluster.site_of(zone.iter().next().expect("there are three"));
         let operation =
             Operation::Move { site: cluster.topology.site(site).name.clone(), id: None };
         cluster.begin_call(Call::new(Some(0), operation, site), milliseconds * MS);
+    }
+
+    /// The same, and it goes to and fro at the end of each of so many rests.
+    fn moving_in(rests: u32) -> Result<Cluster, Violation> {
+        let mut cluster = moving_after(QUIET_MS - 2000)?;
+        for rest in 1..u64::from(rests) {
+            let at = QUIET_MS - 2000 + rest * (QUIET_MS - RECENT_MS);
+            move_after(&mut cluster, at, rest % 2 == 0);
+        }
         Ok(cluster)
+    }
+
+    #[test]
+    fn a_move_at_the_end_of_a_later_rest_gets_one_too() -> Result<(), Violation> {
+        let mut cluster = moving_in(2)?;
+        let began = cluster.agenda.now();
+        cluster.check_remains()?;
+        assert_eq!(cluster.agenda.now() - began, (3 * QUIET_MS - 2 * RECENT_MS) * MS);
+        Ok(())
+    }
+
+    #[test]
+    fn a_partition_that_never_rests_is_reported() {
+        assert!(moving_in(MORE_RESTS + 1).unwrap().check_remains().is_err());
     }
 
     #[test]
