@@ -52,6 +52,7 @@ How each bug showed, what caused it, the fix, its test and its cost. [The design
 - [One bad byte](one-bad-byte.md): damage now costs one replica, and a disk is kept while a group needs it.
 - [A sliced head was installed under an earlier slot](one-state-installed-as-another.md)
 - [Snapshots that mattered went at the grant's floor](refills-at-the-floor.md)
+- [Refills on a crowded core waited seconds for a flush](refills-that-waited-for-a-flush.md)
 - [An engine with a damaged table stopped saving](an-engine-that-stopped-saving.md)
 - [One bad row cost a disk that was needed](rows-stored-twice.md): rows are stored twice.
 - [A bad sector ended every run](unreadable-sectors.md), and a short read passed for damage.

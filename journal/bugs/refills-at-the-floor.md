@@ -31,6 +31,6 @@ The figures before the fix, 26 and 41 s, are from another machine.
 
 ## What is left
 
-**A wiped disk on one core still takes twice as long as it did, and a lost zone about 3 s longer.** Neither is traced. In the slowest run before the fix, nodes were found slow again and again, and handed off hundreds of leaders a second.
+**A wiped disk on one core still takes twice as long as it did, and a lost zone about 3 s longer.** The first [has since been traced](refills-that-waited-for-a-flush.md). In the slowest run before the fix, nodes were found slow again and again, and handed off hundreds of leaders a second.
 
 While another zone is dark, or for a minute after its return, a needed member is not hurried. Nor is a refill whose leader has restarted since the disk was replaced.

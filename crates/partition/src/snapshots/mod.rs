@@ -12,7 +12,7 @@ mod timing;
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
-use edgeward_cluster::{Instant, Phase, View};
+use edgeward_cluster::{Instant, Phase, Rank, View, admits};
 use edgeward_paxos::{Ballot, Member, Replica, Slot, Snapshot};
 use edgeward_schema::SnapshotStep;
 use edgeward_store::{Level, PageId, State};
@@ -369,7 +369,9 @@ fn is_pressing(snapshot: &Snapshot, state: &State, replica: &Replica, env: &Env)
     let is_refill = replica.acceptor().log().commit() == Slot(0)
         && begun.any(|it| it.holds_data(env.view().me()));
     let is_large = state.snapshot_bytes() > env.limits().unlogged_bytes as u64;
-    replica.is_candidate() || !(is_refill || is_large)
+    // The flush spares clients' writes. While repairs come first there are none, and it would take seconds.
+    let spares_clients = is_refill && admits(Rank::Clients, env.view());
+    replica.is_candidate() || !(spares_clients || is_large)
 }
 
 /// Whether the replica would install this snapshot.

@@ -55,6 +55,10 @@ impl Host {
         self.cluster.adopt_catalog(catalog);
     }
 
+    pub(crate) fn put_repairs_first(&mut self) {
+        self.cluster.header(Load { puts_repairs_first: true, ..Load::default() });
+    }
+
     pub(crate) fn hear_of_newer_catalog(&mut self) {
         let header = serving(member(3)).header(Load::default());
         let catalog_version = self.cluster.view().catalog().version + 1;

@@ -326,6 +326,25 @@ fn a_member_that_returns_does_not_look_for_pages_that_it_deleted_while_its_head_
 }
 
 #[test]
+fn a_refill_waits_for_a_flush_only_while_its_receiver_serves_clients() {
+    let is_installed_at_once = |puts_repairs_first| {
+        let mut group = behind(0, 3);
+        group.hosts.iter_mut().for_each(|host| host.set_level(4));
+        if puts_repairs_first {
+            group.hosts[2].put_repairs_first();
+        }
+        let offer = turn(&mut group);
+        give_offer(&mut group, offer);
+        let receiver = &group.hosts[2];
+        let logged = receiver.disk.log.iter().filter(|it| matches!(it, StoredRecord::Page(_)));
+        let is_installed = receiver.partition.replica().acceptor().log().commit().0 > 0;
+        assert_eq!(logged.count() > 0, is_installed);
+        is_installed
+    };
+    assert_eq!([false, true].map(is_installed_at_once), [false, true]);
+}
+
+#[test]
 fn an_offer_that_was_lost_waits_for_another_turn() {
     let mut group = behind(0, 3);
     turn(&mut group);
