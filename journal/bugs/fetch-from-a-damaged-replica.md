@@ -17,7 +17,7 @@ candidate may do at any time, so no rule of the protocol changes. A member that 
 
 In seed 68000994, nine campaigns in a row failed all the same. Witnesses had just been named as data members and had nothing, and most choices fell on them.
 The choice is now among the data members of the floor, and of the intents up to the ballot of the replica's last commit. Most of each such group had what it committed.
-It is still a random one, so a member that is behind can cost a campaign, which takes about 2 s.
+It is still a random one, so a member that is behind can cost a campaign, which takes about 2 s. [That has changed](#the-choice-cost-too-many-campaigns).
 
 ## The test
 
@@ -33,3 +33,18 @@ No sound replica need have all that the damaged one had. That is [a bug of its o
 
 A second reader tried to break the narrower choice, by argument. It changes only who is asked, and the candidate checks a snapshot as before, so it cannot cost a write.
 It leaves out a member that was caught up for a later intent. Within the tolerance, the members that took part have every slot without it. Beyond that, it holds data in a live intent, and so campaigns itself.
+
+## The choice cost too many campaigns
+
+**Who found it.** Seed 740003307, on `5ec1c273`. A `regional` partition had no leader 20 s after its faults.
+
+**How it showed.** A repair had committed ten slots with a new second zone, whose members had yet to get their snapshots. The first zone then lost two disks, and its third replica was damaged.
+Only two members of the old second zone could send a state. Four campaigns in a row were passed on to a damaged member or an empty one, and each took 2 to 5 s.
+
+**Cause.** The random choice. An empty member also offered what it had, and 2 s later campaigned, as a sender does.
+
+**Fix.** The `Fetch` is passed on to all those members, and one that has committed nothing drops it. The candidate takes the newest offer, and asks only its sender for pages.
+
+**Test.** `two_damaged_replicas_do_not_keep_a_candidate_from_a_sound_state` now has twelve seeds, and demands that both sound members are asked. The seed passes.
+
+**Cost.** Each of those members sends an offer, which has the pages of a small state.

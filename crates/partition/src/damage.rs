@@ -15,7 +15,6 @@ use edgeward_cluster::{Event, ms};
 use edgeward_paxos::{Ballot, Member, Message, Slot, Snapshot};
 use edgeward_schema::{PeerMessage, PreVote, Soundness};
 use edgeward_store::{PageId, State};
-use rand::seq::IndexedRandom;
 
 use crate::core::Core;
 use crate::effect::Effect;
@@ -156,7 +155,8 @@ pub(crate) fn ask_for_snapshot(core: &Core, env: &mut Env) {
 }
 
 /// A candidate fetches from the first voter that has the most, and may find that the same one every
-/// time. If this is that voter and its state is damaged, it asks another member to send one instead.
+/// time. If this is that voter and its state is damaged, it asks the others to send one instead. It cannot
+/// tell which of them have any, and the candidate takes the newest that it is offered.
 /// Perhaps none has all of it, so the candidate is also sent a digest, to check the others' slots against.
 pub(crate) fn answer_fetch(candidate: Member, ballot: Ballot, core: &Core, env: &mut Env) {
     if !core.content().is_damaged() || ballot.candidate != candidate {
@@ -175,14 +175,16 @@ pub(crate) fn answer_fetch(candidate: Member, ballot: Ballot, core: &Core, env: 
     if others.iter().any(took_part) {
         others.retain(took_part);
     }
-    if let Some(other) = others.choose(env.rng()) {
+    for other in others {
         env.send_pre_vote(other.node, PreVote::FetchFor(candidate, ballot));
     }
 }
 
-/// Whether this replica can take a `Fetch` that was passed on. None is passed on twice.
+/// Whether this replica can take a `Fetch` that was passed on. None is passed on twice. One that has nothing
+/// to send would go on to campaign, as a sender does, and outbid a candidate that is fetching from another.
 pub(crate) fn may_stand_in(core: &mut Core, env: &mut Env) -> bool {
-    !core.content().is_damaged() && offload::reload(core, env) && !core.content().is_stalled()
+    let has_state = core.log().commit() > Slot(0) && !core.content().is_damaged();
+    has_state && offload::reload(core, env) && !core.content().is_stalled()
 }
 
 /// Installs a snapshot that brings Paxos no news, if it can replace a damaged state. All its pages

@@ -144,7 +144,12 @@ fn a_candidate_that_fetches_from_a_damaged_replica_is_sent_a_sound_state() -> Re
 
 #[test]
 fn two_damaged_replicas_do_not_keep_a_candidate_from_a_sound_state() -> Result<(), Violation> {
+    (0..12).try_for_each(elect_beside_two_damaged_replicas)
+}
+
+fn elect_beside_two_damaged_replicas(seed: u64) -> Result<(), Violation> {
     let mut plan = Plan::calm([1, 5, 1], &[Tolerance { f_d: 2, f_z: 0 }]);
+    plan.seed = seed;
     (plan.settings.cache_bytes, plan.settings.placement.follow) = (0, false);
     plan.partitions[0].is_large = true;
     let (mut cluster, [first, second, behind]) = (Cluster::start(plan)?, NODES);
@@ -164,7 +169,14 @@ fn two_damaged_replicas_do_not_keep_a_candidate_from_a_sound_state() -> Result<(
     }
     cluster.heal();
     sound.into_iter().for_each(|node| cluster.inflict(Harm::SlowDisk.on(node)));
+    let (sink, lines) = std::sync::mpsc::channel();
+    cluster.tell(Box::new(move |line| _ = sink.send(line.to_owned())));
     cluster.await_leader(0, cluster.all())?;
+    let id = cluster.address(0).id();
+    let passed =
+        Vec::from_iter(lines.try_iter().filter(|it| it.contains(&format!("{id} FetchFor"))));
+    let is_asked = |node| passed.iter().any(|it| it.contains(&format!("-> {node} ")));
+    assert!(passed.is_empty() || sound.into_iter().all(is_asked), "seed {seed}: {passed:?}");
     cluster.heal();
     cluster.finish()
 }
