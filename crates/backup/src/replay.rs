@@ -2,7 +2,7 @@
 //!
 //! **The rule: an image is a state that its partition had: a backup's, an empty one or one that the feed gave in
 //! full, with every later version up to its own.** Whatever the trail lacks, repeats or has out of order only
-//! decides how late a state that is. Its expiry and its pin are the last that the trail has of that version.
+//! decides how late a state that is. Its expiry and its pin are the last that the trail or the backup has of that version.
 //! It comes with the [`Break`]s that keep it from the state that is wanted.
 
 use std::collections::BTreeMap;
@@ -70,8 +70,18 @@ struct Settings {
     step: u64,
     /// Of their record. A state's is zero.
     time_ms: u64,
+    /// When their request's ID was issued.
+    issued_ms: Option<u64>,
     expiry: Option<Expiry>,
     pinned: Option<String>,
+}
+
+impl Settings {
+    /// Whether a backup of their version has had them: they came with that version, or it has taken a later request.
+    fn is_behind(&self, base: &Image) -> bool {
+        let has_later = |ms| base.issue_times.last().is_some_and(|it| it.end > ms + 1);
+        self.time_ms > 0 && (self.step == 0 || self.issued_ms.is_some_and(has_later))
+    }
 }
 
 impl Track {
@@ -225,15 +235,15 @@ impl Track {
         }
     }
 
-    /// At the backup's own version the trail may be behind it. [`crate::Saved`] then chooses between the expiries.
+    /// At the backup's own version the trail may be behind it. If only clocks say so, [`crate::Saved`] chooses between the expiries.
     fn settings(&self) -> (Option<Expiry>, Option<String>) {
         let Self { base, whole, partial, waiting, .. } = self;
         let (own, pinned) = match &whole.settings {
             Some(it) if whole.version > base.version || it.time_ms >= base.read_at_ms => {
                 (it.expiry, &it.pinned)
             }
-            Some(it) => (it.expiry, &base.pinned),
-            None => (base.expiry, &base.pinned),
+            Some(it) if !it.is_behind(base) => (it.expiry, &base.pinned),
+            _ => (base.expiry, &base.pinned),
         };
         // What lies beyond a missing record cannot be used, but may show that the partition was to live longer.
         let later = waiting.last_key_value().map(|(_, it)| expiry_of(it));
@@ -277,9 +287,10 @@ impl State {
             return;
         }
         let (expiry, pinned) = (expiry_of(record), record.pinned.clone());
-        self.settings = Some(Settings { step, time_ms, expiry, pinned });
-        if let Ok(id) = RequestId::parse_text(record.request_id.as_bytes()) {
-            let issued_ms = (id.0 >> 80) as u64;
+        let id = RequestId::parse_text(record.request_id.as_bytes()).ok();
+        let issued_ms = id.map(|it| (it.0 >> 80) as u64);
+        self.settings = Some(Settings { step, time_ms, issued_ms, expiry, pinned });
+        if let Some(issued_ms) = issued_ms {
             self.issue_times.push(issued_ms..issued_ms + 1);
             merge(&mut self.issue_times);
         }
@@ -470,6 +481,28 @@ mod tests {
             (1, Some(900), "saved".into())
         );
         assert_eq!(roll(&[change]).keys[0].1.expiry, Expiry::new(Some(1), Some(60)));
+    }
+
+    #[test]
+    fn a_trail_that_is_behind_the_backup_does_not_undo_its_expiry() {
+        let expiry = |step, issued_ms: u64| {
+            let (expiry, issue_times) = (Expiry::new(Some(500), None), vec![10..11, 50..51]);
+            let base =
+                Image { version: 1, read_at_ms: 100, expiry, issue_times, ..Image::default() };
+            let mut track = Track::new(base);
+            track.add(FeedRecord {
+                event: if step == 0 { Event::Change } else { Event::Settings }.into(),
+                version: 1,
+                step,
+                time_ms: issued_ms,
+                request_id: format!("00000000-{issued_ms:04x}-7000-8000-000000000000"),
+                ..FeedRecord::default()
+            });
+            track.finish(Bytes::new(), "zone", &BTreeMap::new()).image.expiry.map(|it| it.at_ms)
+        };
+        assert_eq!([expiry(0, 10), expiry(1, 10)], [Some(500); 2]);
+        // The backup's machine has a fast clock, and it lacks this request.
+        assert_eq!(expiry(1, 60), None);
     }
 
     #[test]
