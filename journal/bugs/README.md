@@ -465,6 +465,7 @@ Checks that were wrong, too kind, or dependent on timing.
 - [Reads failed behind a crowd of due keys, and exports had them](reads-behind-a-crowd.md).
 - [A seed that lacked a new site turned its clients away](a-seed-that-lacked-the-site.md).
 - [A drained zone that was switched off stopped expiry](a-drained-zone-stopped-expiry.md): two fixes expired keys early, and the third goes by the time that has been counted.
+- [One disk that had missed a correction of the clocks ended keys early](a-disk-that-missed-a-correction.md)
 - [A node cut every timeout short long after a freeze](short-timeouts-after-a-freeze.md).
 - [A confirmed trade lost a part to an expiry](a-part-that-lapsed.md)
 - [A held empty range made a live key expire](a-range-that-ends-before-it-starts.md)

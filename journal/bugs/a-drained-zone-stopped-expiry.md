@@ -54,8 +54,7 @@ None of the three was built.
 
 - Keys are late by the time spent off. If only the processes restarted, [their hosts now count it](a-restart-that-forgot-the-agreed-time.md).
 - Keys wait for slow clocks. A zone whose disks are ahead of its clocks cannot tell which of the two is wrong.
-- A key expires early if a disk missed the correction of all clocks, its zone restarts cut off before that node has run again, and most of the zone's clocks are then ahead.
-  The zone sees what it would if that node alone had run for so long. Before this fix the key stayed. It takes an agreed time that was wrong by over a minute, which the fault model assumes away.
+- A disk that missed a correction still ended keys early among fast clocks. [That is mended](a-disk-that-missed-a-correction.md).
 
 **Tests.** `lapses` in the store. In the simulator's `clocks`: the story that showed the bug, `a_zone_that_restarts_cut_off_expires_by_the_time_that_it_has_counted`,
 and `a_disk_and_a_clock_that_are_ahead_expire_no_key`.

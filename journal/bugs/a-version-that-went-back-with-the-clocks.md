@@ -22,4 +22,15 @@ A tester then mended the clocks by a reboot, before any disk had the fast time. 
 
 **Cost.** One change of the catalog, or a few, after the time goes back by over a second. It is an extra that older releases pass on, so it needs no level. A rewind that follows such a write-off doubts later moments, by as much as the clock is ahead.
 
-**What is left.** The clock keeps ahead of partitions that make under half a million versions a second. A reboot hides a setback that leaves the time past the last record, which matters to a write-off in the next 20 s. A setback that only `bf22d2d2` saw is not recorded.
+**What is left.** The clock keeps ahead of partitions that make under half a million versions a second. A setback that only `bf22d2d2` saw is not recorded.
+
+## A setback that a reboot hid
+
+**Found by** reading the fix. Clocks that went back to just after the disks' last record showed no setback, although a restore had taken versions up to 20 s later. A write-off in that time began below them.
+
+**Fix.** If no host and no peer has kept the time, a start takes it that the time had come to 22 s past its last record. While the agreed time is short of that, it is a setback like any other.
+We weighed having write-offs wait for those seconds, but drops and new keyspaces take such versions too.
+
+**Test.** `or_if_that_reboot_hid_how_far_they_went_back`, on real nodes.
+
+**Cost.** One change of the catalog if every host is back within 22 s of its last record. For the next minute and a half at most, versions are taken from ahead of the time.

@@ -356,7 +356,7 @@ pub fn facts(boot: u32, view: View) -> Facts {
         watermarks: view.known.watermarks.all(),
         catalog: view.catalog().encode(),
         incarnations: view.peers().incarnations().all(),
-        reached_ms: view.time().reached_ms(view.now),
+        reached_ms: view.time().own_ms(view.now),
         marks: view.marks().all(),
         judgement: view.marks().judgement(),
         doubts_solos: view.marks().doubts_solos(),

@@ -406,7 +406,7 @@ impl NodeHandle {
         self.shared.lacks_counterfoil.load(Relaxed)
     }
 
-    /// How far that has ever come in this process. It is ahead of the agreed time once that has gone back.
+    /// How far that has ever come in this process, or may have before a reboot. It is ahead of the agreed time once that has gone back.
     pub(crate) fn latest_ms(&self) -> u64 {
         self.shared.latest_ms.load(Relaxed)
     }
@@ -585,7 +585,11 @@ impl Shared {
     }
 
     fn note_latest(&self) {
-        self.latest_ms.fetch_max(self.surely_past_ms(), Relaxed);
+        self.note_time_may_have_come(self.surely_past_ms());
+    }
+
+    pub(crate) fn note_time_may_have_come(&self, unix_ms: u64) {
+        self.latest_ms.fetch_max(unix_ms, Relaxed);
     }
 
     fn unix_ms(&self) -> u64 {

@@ -7,6 +7,9 @@
 //! No monotonic clock has counted a time for which every node was off, so the clocks that show its end are only
 //! *vouched* for. Whatever can be undone goes by them, and nothing ends by them alone. There is no agreed time meanwhile.
 //!
+//! A disk that missed a correction of all clocks is ahead. So **no one disk's time ends a key, or reaches another disk,**
+//! unless most zones' clocks have passed it.
+//!
 //! The agreed time is the monotonic clock plus an offset. Every few seconds a node polls some wall
 //! clocks in every zone. As in NTP, each reply bounds that clock's offset from both sides, because
 //! the clock was read between the request and the reply. A zone vouches for a bound if most of its
@@ -57,6 +60,10 @@ pub struct AgreedTime {
     poll: Option<Poll>,
     /// The least that the offset can be, by the last agreed time on this disk or on a peer's.
     least_offset_ms: Option<i64>,
+    /// The same by this disk alone, or by any that most zones' clocks have passed.
+    own_offset_ms: Option<i64>,
+    /// The same by most disks of its zone, or by any that most zones' clocks have passed.
+    sure_offset_ms: Option<i64>,
     /// When the time last jumped ahead, in milliseconds of the monotonic clock. It may be before the start.
     jumped_at_ms: Option<i64>,
     /// Whether it has heard of earlier jumps from a peer that has an agreed time.
@@ -104,6 +111,8 @@ struct Poll {
     wall_clocks: BTreeMap<NodeId, Bounds>,
     /// The peers' agreed times, but for those whose lead over this node's may be due to a jump of their own.
     kept_times: BTreeMap<NodeId, Bounds>,
+    /// The least offset that each node has counted.
+    counted: BTreeMap<NodeId, Bounds>,
 }
 
 enum Verdict {
@@ -131,6 +140,8 @@ impl AgreedTime {
             standing,
             poll: None,
             least_offset_ms: None,
+            own_offset_ms: None,
+            sure_offset_ms: None,
             jumped_at_ms: None,
             knows_past_jumps: false,
             steady: None,
@@ -144,6 +155,7 @@ impl AgreedTime {
     /// Takes the last time that this node's disk has, or its host.
     pub fn on_restart(&mut self, reached_ms: Option<u64>, now: Instant) {
         self.on_reached(reached_ms, now);
+        self.own_offset_ms = self.own_offset_ms.max(reached_ms.map(|it| offset_ms(it, now)));
         self.steady = self.least_offset_ms.map(|it| (it, BRIEF_RESTART_MS));
     }
 
@@ -186,12 +198,18 @@ impl AgreedTime {
         Some((now.0 / 1000).saturating_add_signed(self.counted_offset_ms()?))
     }
 
-    /// While it has no agreed time, the time by which keys expire: that reached, if most of the wall clocks
-    /// that it hears have got as far. A disk can be ahead, if its node missed the correction of all clocks.
+    /// What it logs and tells its peers: the time reached, without what only a peer's disk says.
+    pub fn own_ms(&self, now: Instant) -> Option<u64> {
+        let offset_ms = if self.is_agreed() { self.offset_ms } else { self.own_offset_ms? };
+        Some((now.0 / 1000).saturating_add_signed(offset_ms))
+    }
+
+    /// While it has no agreed time, the time by which keys expire: that which has surely been reached, if most of
+    /// the wall clocks that it hears have got as far.
     #[inline]
     pub fn lapsed_ms(&self, now: Instant) -> Option<u64> {
         let heard_offset_ms = self.heard_offset_ms.filter(|_| !self.is_agreed())?;
-        Some((now.0 / 1000).saturating_add_signed(heard_offset_ms.min(self.least_offset_ms?)))
+        Some((now.0 / 1000).saturating_add_signed(heard_offset_ms.min(self.sure_offset_ms?)))
     }
 
     /// While it has no agreed time: what most zones' clocks show, if that is over a minute past the time reached.
@@ -258,6 +276,9 @@ impl AgreedTime {
                     .as_ref()
                     .filter(|_| !is_agreed)
                     .map(|it| Bounds::of_majority(it.wall_clocks.values().copied()).least);
+                let sure_offset_ms = poll.as_ref().and_then(|it| it.surely_counted(self.me));
+                self.sure_offset_ms = self.sure_offset_ms.max(sure_offset_ms);
+                let own = self.own_offset_ms.map(|it| (self.me, Bounds::at_least(it)));
                 let wall_clocks = [(self.me, Bounds::of_reading(now.unix_ms, at, at))].into();
                 let mut zones = choose();
                 let is_sample = may_sample && zones.len() > FEW_ZONES;
@@ -279,6 +300,7 @@ impl AgreedTime {
                     is_refused: false,
                     wall_clocks,
                     kept_times: BTreeMap::new(),
+                    counted: own.into_iter().collect(),
                 })
             }
         };
@@ -292,7 +314,7 @@ impl AgreedTime {
     pub(crate) fn reply(&self, asked_at_us: u64, now: Now) -> TimeReply {
         let agreed_ms = self.is_agreed().then(|| self.now_ms(now.instant));
         let (reached_ms, since_jump_ms) =
-            (self.reached_ms(now.instant), self.since_jump_ms(now.instant));
+            (self.own_ms(now.instant), self.since_jump_ms(now.instant));
         TimeReply { asked_at_us, wall_ms: now.unix_ms, agreed_ms, reached_ms, since_jump_ms }
     }
 
@@ -302,6 +324,8 @@ impl AgreedTime {
         let is_current = |poll: &&mut Poll| (poll.began_at..=now).contains(&asked_at);
         let Some(poll) = self.poll.as_mut().filter(is_current) else { return };
         poll.wall_clocks.entry(from).or_insert(Bounds::of_reading(reply.wall_ms, asked_at, now));
+        poll.counted
+            .extend(reply.reached_ms.map(|it| (from, Bounds::at_least(offset_ms(it, now)))));
         if let Some(theirs) = reply.agreed_ms.map(|it| Bounds::of_reading(it, asked_at, now)) {
             let lead_ms = u64::try_from(theirs.least - self.offset_ms).unwrap_or(0);
             if reply.since_jump_ms.is_none_or(|ago_ms| ago_ms >= lead_ms) {
@@ -412,6 +436,7 @@ impl AgreedTime {
                 Instant::default()
             }
         };
+        (self.own_offset_ms, self.sure_offset_ms) = (self.least_offset_ms, self.least_offset_ms);
         self.standing = Standing::Guessed { since, is_vouched: true };
         self.refused_offset_ms = Some(wanted_ms);
         self.move_into(walls);
@@ -475,6 +500,13 @@ impl Anchor {
 }
 
 impl Poll {
+    /// The offset that most nodes have counted in the zone of `me`, and in each other of which most have answered.
+    fn surely_counted(&self, me: NodeId) -> Option<i64> {
+        let zones = self.zones.iter().zip(self.by_zone(&self.counted).map(|it| it.least));
+        let heard = zones.filter(|(nodes, least)| *least > i64::MIN || nodes.contains(&me));
+        heard.map(|(_, least)| least).min().filter(|it| *it > i64::MIN && !self.is_sample)
+    }
+
     /// What each zone says, given what its nodes do.
     fn by_zone(&self, readings: &BTreeMap<NodeId, Bounds>) -> impl Iterator<Item = Bounds> {
         let of_node = |node| readings.get(node).copied().unwrap_or(Bounds::UNKNOWN);
@@ -484,6 +516,10 @@ impl Poll {
 
 impl Bounds {
     const UNKNOWN: Self = Self { least: i64::MIN, most: i64::MAX };
+
+    fn at_least(least: i64) -> Self {
+        Self { least, ..Self::UNKNOWN }
+    }
 
     fn is_precise(self) -> bool {
         self.least.abs_diff(self.most) <= TOLERANCE_MS

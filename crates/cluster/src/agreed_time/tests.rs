@@ -158,7 +158,7 @@ fn a_node_that_starts_cut_off_takes_a_peers_agreed_time() {
 #[test]
 fn an_empty_disk_learns_from_a_peer_what_time_has_come() {
     let (mut bench, mut peer) = (Bench::start(-WEEK), Bench::start(-WEEK));
-    peer.0.on_reached(Some(EPOCH_MS), Instant(0));
+    peer.0.on_restart(Some(EPOCH_MS), Instant(0));
     bench.ask(&[wrong(-WEEK), DARK, DARK]);
     let reply = peer.0.reply(bench.1.0, read(bench.1, -WEEK));
     assert_eq!(bench.deliver(vec![(NodeId(1), reply)], ms(0)), None);

@@ -562,27 +562,48 @@ fn a_zone_that_restarts_cut_off_expires_by_the_time_that_it_has_counted() -> Res
 #[test]
 fn a_disk_and_a_clock_that_are_ahead_expire_no_key() -> Result<(), Violation> {
     for fast in [HOME, NodeId(2)] {
-        let mut cluster = three_zones();
-        let zone = cluster.zone(ZoneId(0));
-        cluster.jump_time(WEEK_MS)?;
-        cluster.wait(15_000)?;
-        cluster.await_checkpoint(NodeId(2))?;
-        cluster.inflict_for(Harm::Kill.on(NodeId(2)), 15_100);
-        cluster.jump_time(-WEEK_MS)?;
-        cluster.wait(14_000)?;
-        let put = put_expiring(&mut cluster, "k99");
-        assert!(cluster.ask(HOME, LOCAL, put)?.is_ok());
-        cluster.isolate(zone);
-        cluster.inflict(Harm::ClockJump(WEEK_MS).on(fast));
-        restart_cut_off(&mut cluster, zone)?;
-        cluster.wait(TTL_MS / 2)?;
-        let view = cluster.node(NodeId(1)).expect("it runs").view();
-        let reached_ms = view.time().reached_ms(view.now());
-        assert!(reached_ms > Some(view.agreed_ms() + TTL_MS), "no disk is ahead");
-        assert!(has(&mut cluster, "k99")?, "the key expired early");
-        cluster.wait(TTL_MS / 2)?;
-        assert!(!has(&mut cluster, "k99")?, "the key outlived its time");
+        check_key_beside_a_disk_that_is_ahead(fast.into(), 1)?;
     }
+    Ok(())
+}
+
+/// By the second restart, its mates have logged the time again.
+#[test]
+fn nor_does_that_disk_among_clocks_that_are_all_ahead() -> Result<(), Violation> {
+    let zone = three_zones().zone(ZoneId(0));
+    [1, 2]
+        .into_iter()
+        .try_for_each(|restarts| check_key_beside_a_disk_that_is_ahead(zone, restarts))
+}
+
+fn check_key_beside_a_disk_that_is_ahead(fast: Nodes, restarts: usize) -> Result<(), Violation> {
+    let mut cluster = three_zones();
+    let zone = cluster.zone(ZoneId(0));
+    cluster.jump_time(WEEK_MS)?;
+    cluster.wait(15_000)?;
+    cluster.await_checkpoint(NodeId(2))?;
+    cluster.inflict_for(Harm::Kill.on(NodeId(2)), 15_100);
+    cluster.jump_time(-WEEK_MS)?;
+    cluster.wait(14_000)?;
+    cluster.log_time();
+    let put = put_expiring(&mut cluster, "k99");
+    assert!(cluster.ask(HOME, LOCAL, put)?.is_ok());
+    cluster.isolate(zone);
+    cluster.inflict(Harm::ClockJump(WEEK_MS).on(fast));
+    let put_at_ms = cluster.now_ms();
+    for _ in 0..restarts {
+        restart_cut_off(&mut cluster, zone)?;
+        cluster.log_time();
+        cluster.wait(100)?;
+    }
+    cluster.wait((put_at_ms + TTL_MS * 3 / 4).saturating_sub(cluster.now_ms()))?;
+    let view = cluster.node(NodeId(1)).expect("it runs").view();
+    let reached_ms = view.time().reached_ms(view.now());
+    let right_ms = cluster.node(NodeId(8)).expect("it runs").view().agreed_ms();
+    assert!(reached_ms > Some(right_ms + TTL_MS), "no disk is ahead");
+    assert!(has(&mut cluster, "k99")?, "the key expired early");
+    cluster.wait(TTL_MS / 4 + 3000)?;
+    assert!(!has(&mut cluster, "k99")?, "the key outlived its time");
     Ok(())
 }
 

@@ -16,7 +16,7 @@ use serde_json::json;
 use super::recorders::Recorders;
 use super::{names, text};
 use crate::clients::until_well;
-use crate::clocks::jump_to;
+use crate::clocks::{jump_to, wrong_by};
 use crate::support::{PATIENCE, TestCluster, grid, until};
 
 async fn until_gold(partition: &Partition, wanted: &str) {
@@ -264,30 +264,48 @@ async fn a_lost_zone_can_be_removed_and_then_serves_nothing_if_it_returns() {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_write_off_after_fast_clocks_were_mended_begins_above_their_versions() {
-    write_off_after_fast_clocks(|cluster| jump_to(cluster, 0)).await;
+    write_off_after_fast_clocks(|_| (), |cluster| jump_to(cluster, 0)).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn so_it_does_if_a_reboot_of_every_host_mended_them() {
-    write_off_after_fast_clocks(|cluster| {
-        cluster.kill_all().unwrap();
-        cluster.nodes().iter().for_each(|node| cluster.power_off(*node).unwrap());
-        cluster.set_rules(&Rules::harmless()).unwrap();
-        cluster.start_and_wait();
-        jump_to(cluster, 0);
-        until_well(cluster);
-    })
-    .await;
+    write_off_after_fast_clocks(|_| (), |cluster| reboot_with_clocks_off_by(cluster, 0)).await;
 }
 
-async fn write_off_after_fast_clocks(mend: impl FnOnce(&TestCluster)) {
+/// No disk has a time from just before the restore, so none shows that the clocks have gone back.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn or_if_that_reboot_hid_how_far_they_went_back() {
+    let let_time_pass = |cluster: &TestCluster| {
+        let later_s = (edgeward_backup::unix_ms() as i64 + AHEAD_MS) / 1000 + 16;
+        cluster.until_metric(NodeId(0), "agreed_time_seconds", |it| it >= later_s as f64);
+    };
+    let mend = |cluster: &TestCluster| reboot_with_clocks_off_by(cluster, AHEAD_MS - 11_000);
+    write_off_after_fast_clocks(let_time_pass, mend).await;
+}
+
+const AHEAD_MS: i64 = 57_000;
+
+fn reboot_with_clocks_off_by(cluster: &TestCluster, error_ms: i64) {
+    cluster.kill_all().unwrap();
+    cluster.nodes().iter().for_each(|node| cluster.power_off(*node).unwrap());
+    cluster.set_rules(&wrong_by(error_ms, cluster.nodes())).unwrap();
+    cluster.start_and_wait();
+    jump_to(cluster, error_ms);
+    until_well(cluster);
+}
+
+async fn write_off_after_fast_clocks(
+    before_restore: impl FnOnce(&TestCluster),
+    mend: impl FnOnce(&TestCluster),
+) {
     let cluster = TestCluster::running(3, &["--no-follow"]);
     let (outside, inside) = (cluster.client().await, cluster.client_at("z2-s0").await);
     let ada = inside.partition("local", "ada");
     ada.put("gold", "1").await.unwrap();
     until_well(&cluster);
     let backup = cluster.back_up("local", "");
-    jump_to(&cluster, 57_000);
+    jump_to(&cluster, AHEAD_MS);
+    before_restore(&cluster);
     cluster.run(&format!("restore {backup} --overwrite"));
     let seen = ada.get("gold").await.unwrap().item.unwrap().version;
     mend(&cluster);
