@@ -33,4 +33,12 @@ Reading found that the doubt still ended after 32 runs, at any restart before `f
 
 **Cost.** Two more records after a reboot. Beside a dead keeper, an old disk heals only once that is removed, where a drain used to do. A node's 17th reboot beside it needs its mates or a word.
 
-**What is left.** A restart forgets a silent keeper that an added node has displaced. Remembering those takes a new record, and asking every node would let any dead one stop all healing.
+## A keeper that another node displaced
+
+**Found by** reading the last fix. A keeper is also relieved when a node is added or undrained, and is then not draining. A restart forgot it, so its word never came.
+
+**Fix.** The disk already remembers its keepers. While it is in doubt, one that is unheard stays on that list in place of its successor, and a start in doubt asks the whole list. That needs no new record. Asking every node would let any dead one stop all healing.
+
+**Test.** `late_keepers::nor_once_another_node_has_displaced_it`. The story of a drained keeper had come to expect only the partition's members to be old, since the zone's fourth disk had written nothing. Now it writes too, and the whole zone must be old.
+
+**Cost.** The successor is not *known* meanwhile, so it is blank if it loses the mark. A dead keeper that was displaced holds up healing until it is removed, as it did until the next restart.

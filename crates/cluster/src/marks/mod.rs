@@ -351,6 +351,7 @@ impl Marks {
         self.run.hears_firsthand = catalog.level >= Level::THIRD;
         if self.run.found_catalog.is_none() && self.history.has_doubts() {
             self.run.unheard.add_draining(self.me.node, catalog);
+            self.judgement.keepers.iter().flatten().for_each(|it| self.run.unheard.add(it.node));
         }
         let found = *self.run.found_catalog.get_or_insert(catalog.version);
         self.run.is_layout_recent = catalog.is_layout_recent(found);
@@ -510,6 +511,9 @@ impl Marks {
         let mut judgement = Judgement { is_old: self.standing == Standing::Old, ..self.judgement };
         if self.standing == Standing::Current {
             judgement.keepers = disks(&self.keepers, peers);
+            if self.unheard_keeper().is_some() {
+                self.run.unheard.keep_among(&mut judgement.keepers, &self.judgement.keepers);
+            }
             let of_this_era = self.own_marks().filter(|it| it.era == self.run.era);
             if of_this_era.count() >= claiming_quorum(self.keepers.len()).max(1) {
                 judgement.era = self.run.era;

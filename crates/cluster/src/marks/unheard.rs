@@ -1,8 +1,9 @@
 //! The keepers that could still show a disk to be old, since they have not answered this run.
 //!
-//! **One that is relieved still holds its mark, so it is asked until it answers, is removed or is given up.** A disk that
-//! starts in doubt cannot know which of those it had, and asks every node that is draining.
+//! **One that is relieved still holds its mark, so it is asked until it answers, is removed or is given up.** Until then the disk
+//! remembers it in place of its successor. One that starts in doubt asks those that it remembers, and every node that is draining.
 
+use edgeward_paxos::Member;
 use edgeward_schema::Catalog;
 use edgeward_topology::{NodeId, NodeState};
 
@@ -30,6 +31,17 @@ impl Unheard {
     pub(super) fn add_draining(&mut self, me: NodeId, catalog: &Catalog) {
         let draining = catalog.topology.nodes().filter(|it| it.state == NodeState::Draining);
         draining.filter(|it| it.id != me).for_each(|it| self.add(it.id));
+    }
+
+    /// Gives those of the `known` keepers that are unheard the places of `present` ones that are new.
+    pub(super) fn keep_among(&self, present: &mut [Option<Member>], known: &[Option<Member>]) {
+        let has = |all: &[Option<Member>], node| all.iter().flatten().any(|it| it.node == node);
+        for former in known.iter().flatten().filter(|it| self.nodes.contains(&it.node)) {
+            let place = present.iter().rposition(|it| it.is_none_or(|it| !has(known, it.node)));
+            if let Some(at) = place.filter(|_| !has(present, former.node)) {
+                present[at] = Some(*former);
+            }
+        }
     }
 
     pub(super) fn on_answer(&mut self, from: NodeId) {

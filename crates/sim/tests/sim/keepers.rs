@@ -1,6 +1,6 @@
 //! Disks that go back together agree with each other, so only their keepers can tell.
 
-use edgeward_node::{Level, Operation, Phase, Standing, keepers};
+use edgeward_node::{Operation, Phase, Standing, keepers};
 use edgeward_paxos::Mistake;
 use edgeward_sim::{Backup, Cluster, Harm, Nodes, Plan, Violation, Way};
 use edgeward_topology::{NodeId, NodeState, Tolerance, ZoneId};
@@ -27,16 +27,16 @@ fn start_as(shape: [usize; 3], mistake: Option<Mistake>) -> Result<(Cluster, Nod
     Ok((cluster, home))
 }
 
-fn that_are(standing: Standing, cluster: &Cluster) -> Nodes {
+pub(crate) fn that_are(standing: Standing, cluster: &Cluster) -> Nodes {
     let is = |node: &NodeId| cluster.node(*node).is_some_and(|it| it.status().standing == standing);
     cluster.all().iter().filter(is).collect()
 }
 
-fn keepers_of(node: NodeId, cluster: &Cluster) -> Nodes {
+pub(crate) fn keepers_of(node: NodeId, cluster: &Cluster) -> Nodes {
     Nodes::from_iter(keepers(cluster.node(node).expect("it runs").catalog(), node))
 }
 
-fn back_up(nodes: Nodes, cluster: &mut Cluster) -> Vec<Backup> {
+pub(crate) fn back_up(nodes: Nodes, cluster: &mut Cluster) -> Vec<Backup> {
     nodes.iter().map(|node| cluster.take_backup(node)).collect()
 }
 
@@ -600,76 +600,6 @@ fn a_keeper_that_was_long_dead_and_answers_last_is_not_outvoted() -> Result<(), 
         cluster.wait(30_000)?;
         assert_eq!(that_are(Standing::Current, &cluster) & home, Nodes::default(), "{later_ms}");
     }
-    Ok(())
-}
-
-#[test]
-fn a_zone_that_a_late_keeper_proves_old_does_not_heal_from_itself() -> Result<(), Violation> {
-    refuse_after_a_late_verdict(&[])
-}
-
-#[test]
-fn nor_does_it_after_its_nodes_have_restarted() -> Result<(), Violation> {
-    refuse_after_a_late_verdict(&[1, 2])?;
-    refuse_after_a_late_verdict(&[0, 1, 2, 0, 1, 2])?;
-    refuse_after_a_late_verdict(&[0, 1, 2].repeat(34))
-}
-
-#[test]
-fn nor_before_the_cluster_is_finalized() -> Result<(), Violation> {
-    refuse_after_a_late_verdict_if(Level::FOURTH, false, &[0, 1, 2])
-}
-
-#[test]
-fn nor_once_that_keeper_is_draining() -> Result<(), Violation> {
-    refuse_after_a_late_verdict_if(Level::NEWEST, true, &[])?;
-    refuse_after_a_late_verdict_if(Level::NEWEST, true, &[0, 1, 2])
-}
-
-fn refuse_after_a_late_verdict(restarts: &[u16]) -> Result<(), Violation> {
-    refuse_after_a_late_verdict_if(Level::NEWEST, false, restarts)
-}
-
-/// Only one keeper heard of the last writes, and the disks pass by the others. These nodes restart before it speaks.
-fn refuse_after_a_late_verdict_if(
-    level: Level,
-    is_drained: bool,
-    restarts: &[u16],
-) -> Result<(), Violation> {
-    let mut plan = Plan::calm([3, 3 + usize::from(is_drained), 1], &[Tolerance::LOCAL]);
-    (plan.settings.placement.follow, plan.settings.limits.level) = (false, level);
-    let mut cluster = Cluster::start(plan)?;
-    let home = cluster.zone(HOME);
-    cluster.put(0)?;
-    cluster.move_to(0, A)?;
-    cluster.settle()?;
-    let writers = cluster.members(0) & home;
-    let shared = home.iter().fold(cluster.all(), |all, it| all & keepers_of(it, &cluster));
-    let late = shared.iter().last().expect("they share a keeper");
-    cluster.inflict_for(Harm::Cut(cluster.all() - home - late, Way::Both).on(home | late), 6000);
-    cluster.wait(2000)?;
-    let backups = back_up(home, &mut cluster);
-    cluster.try_put(A, 0)?.expect("its zone is enough");
-    cluster.wait(3000)?;
-    cluster.inflict_for(Harm::PowerCut.on(home), 1500);
-    cluster.inflict(Harm::Pause.on(late));
-    backups.into_iter().for_each(|it| cluster.put_back_from(it));
-    cluster.excuse_forks();
-    cluster.wait(7000)?;
-    if is_drained {
-        cluster.drain(late)?;
-        cluster.wait(3000)?;
-    }
-    for node in restarts {
-        cluster.inflict_for(Harm::Kill.on(NodeId(*node)), 100);
-        cluster.wait(3000)?;
-    }
-    assert_eq!(that_are(Standing::Current, &cluster) & home, home);
-    cluster.wait(1000)?;
-    cluster.heal();
-    cluster.wait(19_000)?;
-    assert_eq!(cluster.old_nodes(), writers);
-    assert!(cluster.try_put(A, 0)?.is_err());
     Ok(())
 }
 
