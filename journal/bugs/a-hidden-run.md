@@ -69,3 +69,7 @@ The stories of a stale seal clone the host, so that a mate's sighting refuses, a
 **Cost.** With one zone, a node that was stopped for over a minute waits for a dead mate or a word. A word for a moved volume takes a minute, and in a cut-off zone waits for the links. The seal is written once a second.
 
 **What is left.** A clone of a whole machine has its counterfoil, so it looks like a reboot. If the original stays up and starts again within the minute, or with no keeper having heard, the loss is as before. Refusing would make every word after a reboot wait for keepers, and that word exists for when they are silent.
+
+## A word that did not show
+
+A tester saw `status` ask again for a word that the node was only holding back. The node's phase now says so, and `status` tells what the word waits for and asks for no other. The test is `a_word_for_a_volume_that_has_moved_shows_until_it_takes_effect`.

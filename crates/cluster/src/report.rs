@@ -132,6 +132,8 @@ pub struct Outliers {
     pub refused_jump: Option<(i64, u64)>,
     /// Whether most of its keepers are down, so that its votes cannot take a partition to another zone.
     pub lacks_keepers: bool,
+    /// Whether an operator's word for its disk has yet to take effect, since the volume may have moved.
+    pub holds_word: bool,
 }
 
 /// What a node uses of the larger shares of its memory budget.

@@ -30,6 +30,10 @@ impl Arrival {
         self.settles_at.is_none()
     }
 
+    pub(crate) fn holds_word(&self) -> bool {
+        self.holds_word
+    }
+
     pub(crate) fn hold_word(&mut self) {
         self.holds_word = true;
     }

@@ -6,6 +6,9 @@ use std::fmt;
 use edgeward_node::{Phase, Status};
 use edgeward_topology::NodeId;
 
+/// The detail of a waiting node's phase, once it has been vouched for.
+pub const AWAITS_ITS_WORD: &str = "waiting for its vouch to take effect";
+
 /// It is empty unless the wait holds something up.
 #[derive(Default)]
 pub(crate) struct Wait {

@@ -58,6 +58,22 @@ fn a_host_that_reboots_beside_a_dead_node_serves_once_it_is_vouched_for() {
     check_waits_for_the_command_that_status_prints(&cluster);
 }
 
+#[test]
+fn a_word_for_a_volume_that_has_moved_shows_until_it_takes_effect() {
+    let cluster = TestCluster::running(1, &[]);
+    until_whole(&cluster);
+    cluster.power_off(DEAD).unwrap();
+    cluster.replace_host(RESTARTED).unwrap();
+    cluster.start(RESTARTED).unwrap();
+    let status = || String::from_utf8(shell(&cluster, "edgeward status").stdout).unwrap();
+    until("the command", || status().contains("edgeward cluster vouch n1"));
+    run(&cluster, 0, "edgeward cluster vouch n1");
+    until("the word to show", || {
+        let status = status();
+        status.contains("vouched for, but") && !status.contains("edgeward cluster vouch")
+    });
+}
+
 /// Every keeper goes back too, so only the hosts' own disks can tell.
 #[test]
 fn volumes_that_are_put_back_on_rebooted_hosts_refuse() {

@@ -6,6 +6,7 @@
 use std::collections::BTreeSet;
 
 use edgeward_client::api::NodeStatus;
+use edgeward_server::AWAITS_ITS_WORD;
 
 /// One node of the cluster.
 pub(super) struct Standing<'a> {
@@ -18,6 +19,12 @@ pub(super) struct Standing<'a> {
 
 /// What a node that is waiting cannot do meanwhile, and what ends that.
 pub(super) fn describe(status: &NodeStatus, names: fn(&[u32]) -> String) -> String {
+    if status.phase_detail == AWAITS_ITS_WORD {
+        return "vouched for, but its volume may have come from another host. So the word takes \
+                effect once it has run here for a minute, and has reached half of any keepers in \
+                other zones."
+            .into();
+    }
     let mut text =
         format!("restarted, and {} to show whether the disk is current.", status.phase_detail);
     if !status.awaited_members.is_empty() {
@@ -59,6 +66,9 @@ pub(super) fn fewest_to_vouch_for(nodes: &[Standing]) -> Vec<u32> {
     if named.is_empty() {
         named.extend(nodes.iter().filter(|it| it.wait.is_some()).map(|it| it.node));
     }
+    let is_vouched_for =
+        |it: &&Standing| it.wait.is_some_and(|it| it.phase_detail == AWAITS_ITS_WORD);
+    named.retain(|node| nodes.iter().filter(is_vouched_for).all(|it| it.node != *node));
     named
 }
 

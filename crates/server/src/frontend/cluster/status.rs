@@ -51,15 +51,19 @@ pub(crate) fn status(handle: &NodeHandle) -> api::NodeStatus {
         return api::NodeStatus { phase: Shown::Opening.into(), ..known };
     };
     let wait = Wait::of(&status);
+    let awaited = match wait.to_string() {
+        text if status.outliers.holds_word && !text.is_empty() => crate::AWAITS_ITS_WORD.into(),
+        text => text,
+    };
     let (phase, phase_detail) = match &status.phase {
         Phase::Checking if status.standing == Standing::Old => (Shown::Checking, GONE_BACK.into()),
         Phase::Serving if status.standing == Standing::Old => (Shown::Serving, GONE_BACK.into()),
-        Phase::Checking => (Shown::Checking, wait.to_string()),
+        Phase::Checking => (Shown::Checking, awaited),
         Phase::Serving if status.is_unfounded => (Shown::Unfounded, String::new()),
-        Phase::Serving if status.outliers.lacks_keepers && wait.to_string().is_empty() => {
+        Phase::Serving if status.outliers.lacks_keepers && awaited.is_empty() => {
             (Shown::Serving, LACKS_KEEPERS.into())
         }
-        Phase::Serving => (Shown::Serving, wait.to_string()),
+        Phase::Serving => (Shown::Serving, awaited),
         Phase::Leaving => (Shown::Leaving, String::new()),
         Phase::Left => (Shown::Left, String::new()),
         Phase::Untrusted(why) => (Shown::Untrusted, why.clone()),
