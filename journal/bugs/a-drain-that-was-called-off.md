@@ -21,4 +21,13 @@ A run that an operator vouched for on another host during the drain used to be c
 "At most twice" was judged by the catalog's versions, so one `keyspace create` or revocation during the drain made the disk old again. From level 5 the catalog notes the two layout versions before its own, and the rule counts layouts.
 The rule itself is as it was. The test is `keepers::changes_of_the_catalog_that_keep_its_layout…`, which also has a disk that went back, and two drains.
 
-The case of a reboot is open, and nothing was built for it. The counterfoil on the host's disk can go back with the volume, so it cannot take the seal's place here.
+## After a reboot: a failed attempt
+
+The counterfoil on the host's disk can go back with the volume, so it cannot take the seal's place here.
+[We tried](a-drain-that-was-called-off.patch) asking every node instead: lapsed marks count for a run with no seal once all have answered, and none holds a mark that the disk lacks. That mends the story of the reboot.
+
+**It lets an old disk serve.** During the drain, the node's keepers are its own neighbours. It confirms a write and lists it with them, and the zone's disks are then put back to before the drain. No node speaks against the disk, and the drained zone's lapsed marks pass it.
+Today those marks are blank, so it refuses. On its own host a counterfoil would still catch it, but on a new one a wait that a word ends would become a silent loss.
+
+The tests are `keepers::lapsed_marks_pass_no_rebooted_disk…`, which fails with the patch, and the expected failure `open_bug_a_drain_that_is_called_off…`.
+A safe rule would have to show that each interim keeper has lost nothing since the drain began, and the node does not know which those were.

@@ -64,3 +64,14 @@ Only a clock could tell, and no vote rests on one.
 
 A later reader proposed that the new disk name the runs that it had heard before it first spoke. No group with that disk can be older than those runs. We did not build it.
 A node speaks in its first turn, so every new disk would first have to keep silent until its live mates had been heard, which delays each repair. And an earlier run of the restarted node may be only frozen, and could vote in the new group. No model has both such runs and two configurations.
+
+## The order of a report and a loss: a failed attempt
+
+[We built](five-with-a-new-disk.patch) the rule that the reading above had only doubted. A member votes in a group that differs from one that it has heard only by a disk which reported to this run, and was lost afterwards. The leader then replaces that disk at once.
+The expected failure passes with it. **But it loses a confirmed write, with one old disk:**
+
+1. A node runs on a new disk, while its process on the old one is frozen or cut off. The group takes the new disk in, and n1, n2 and that disk commit a write. n3 and n4 hear nothing of it.
+2. n2 goes back. It hears n3, n4 and the old process, and only then of the new disk.
+3. n2, n3 and n4 elect a leader in the new group, without the write.
+
+The story is `a_member_that_heard_a_disk_before_its_loss…` in `paxos`. It fails with the patch, and stays as a test. There the new disk is another node, since that harness has one disk for each.

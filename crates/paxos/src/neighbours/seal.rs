@@ -405,6 +405,34 @@ mod tests {
         assert!(!attests(true, true) && !attests(false, false) && !attests(true, false));
     }
 
+    /// The model of a group notes each run that is sent a report, and no other. This shows that a mate knows no less.
+    #[test]
+    fn in_no_order_of_questions_is_a_run_forgotten_that_got_a_report() {
+        const ME: NodeId = NodeId(0);
+        fn search(mate: &Succession, reported: &[u32], steps: u32) {
+            let mut seen = mate.legacy.sightings.get(&ME).into_iter().flatten().map(|it| it.run);
+            assert!(reported.iter().all(|run| seen.any(|it| it == *run)), "{reported:?}: {mate:?}");
+            let Some(left) = steps.checked_sub(1) else { return };
+            let mut restarted = mate.clone();
+            restarted.has_changed = true;
+            search(&restart(restarted, 9), reported, left);
+            for (run, step) in (1..4).flat_map(|run| (0..3).map(move |step| (run, step))) {
+                let (mut mate, mut reported) = (mate.clone(), reported.to_vec());
+                if step == 0 {
+                    mate.on_alive(ME, run);
+                } else {
+                    mate.on_asked(ME, run);
+                }
+                if step == 2 {
+                    mate.on_report(ME, run);
+                    reported.extend((reported.last() != Some(&run)).then_some(run));
+                }
+                search(&mate, &reported, left);
+            }
+        }
+        search(&Succession::new(0, None), &[], 6);
+    }
+
     #[test]
     fn a_mate_that_never_saw_the_sealed_run_alive_attests_nothing() {
         assert!(!is_covered(second_run(7), 3, &[&[(2, Seen::Alive)]]));

@@ -208,6 +208,17 @@ fn a_reporter_that_has_gone_back_is_not_sound_on_the_word_of_its_earlier_run() {
     );
 }
 
+/// n6 stands for n5's node on a new disk, beside a process on the old one. That the old one reports to n2, and is
+/// replaced only afterwards, does not show that the new one is younger than n2's run.
+#[test]
+fn a_member_that_heard_a_disk_before_its_loss_does_not_vote_beside_its_replacement_unheard() {
+    play(
+        "found 6 FIVE; old-disks; campaign n1 FIVE; run; back-up n2; declare n1 n1 n1,n2,n3,n4,n6; \
+         run n1,n2,n5,n6 -collect; lose; propose n1 x; run n1,n2,n6 -collect; lose; roll-back n2; \
+         consult n2 n5,n3,n4; hear-replaced n2 n5; campaign n3 n1,n2,n3,n4,n6; run n2,n3,n4",
+    );
+}
+
 /// n1 forgets its promise to n6. n2 and n3 each report and restart, and then promise with no news of that.
 #[test]
 fn reports_of_a_whole_group_of_five_count_only_together() {

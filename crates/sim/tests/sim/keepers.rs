@@ -346,11 +346,13 @@ fn a_node_whose_keepers_all_left_while_it_was_down_is_cleared_by_its_zone() -> R
 
 /// `A` has the partition alone, and is down while the zone of all its keepers is drained and undrained so many `times`.
 fn return_after_drains_are_called_off(times: usize, goes_back: bool) -> Result<Cluster, Violation> {
-    return_after_drains_amid(|_| Ok(()), times, goes_back)
+    return_after_drains_amid((Harm::Kill, |_| Ok(())), times, goes_back)
 }
 
+type Change = fn(&mut Cluster) -> Result<(), Violation>;
+
 fn return_after_drains_amid(
-    change: fn(&mut Cluster) -> Result<(), Violation>,
+    (harm, change): (Harm, Change),
     times: usize,
     goes_back: bool,
 ) -> Result<Cluster, Violation> {
@@ -363,7 +365,7 @@ fn return_after_drains_amid(
     let backup = cluster.take_backup(A);
     cluster.put(0)?;
     cluster.wait(3000)?;
-    cluster.inflict(Harm::Kill.on(A));
+    cluster.inflict(harm.on(A));
     for state in [NodeState::Draining, NodeState::Active].repeat(times) {
         change(&mut cluster)?;
         cluster.set_state(cluster.zone(ZoneId(1)), state)?;
@@ -390,7 +392,8 @@ fn changes_of_the_catalog_that_keep_its_layout_make_no_difference_to_that() -> R
 {
     let change = |it: &mut Cluster| it.add_keyspace(Tolerance::LOCAL);
     for (times, goes_back, serves) in [(1, false, true), (1, true, false), (2, false, false)] {
-        let answer = return_after_drains_amid(change, times, goes_back)?.try_put(A, 0)?;
+        let answer =
+            return_after_drains_amid((Harm::Kill, change), times, goes_back)?.try_put(A, 0)?;
         assert_eq!(answer.is_ok(), serves, "{times} drains: {answer:?}");
     }
     Ok(())
@@ -402,6 +405,47 @@ fn lapsed_marks_pass_no_disk_that_went_back_nor_any_after_further_changes() -> R
     for (times, goes_back) in [(1, true), (2, false)] {
         assert!(return_after_drains_are_called_off(times, goes_back)?.try_put(A, 0)?.is_err());
     }
+    Ok(())
+}
+
+#[test]
+#[should_panic(expected = "it took its disk for old")]
+fn open_bug_a_drain_that_is_called_off_makes_no_disk_old_after_a_reboot() {
+    let cluster = return_after_drains_amid((Harm::PowerCut, |_| Ok(())), 1, false).unwrap();
+    assert_eq!(cluster.old_disks_found(), 0, "it took its disk for old");
+}
+
+/// Its neighbours keep its mark during the drain, and go back with it. No node then has a mark that the disk lacks.
+#[test]
+fn lapsed_marks_pass_no_rebooted_disk_although_no_node_speaks_against_it() -> Result<(), Violation>
+{
+    let mut plan = Plan::calm([2, 3, 1], &[Tolerance { f_d: 0, f_z: 0 }]);
+    plan.settings.placement.follow = false;
+    let mut cluster = Cluster::start(plan)?;
+    let (home, other) = (cluster.zone(HOME), cluster.zone(ZoneId(1)));
+    cluster.put(0)?;
+    cluster.move_to(0, A)?;
+    cluster.settle()?;
+    cluster.wait(3000)?;
+    // The other zone hears nothing from it after the snapshot.
+    cluster.inflict_for(Harm::Cut(cluster.all() - A, Way::Both).on(A), 5000);
+    let backups = back_up(home, &mut cluster);
+    cluster.set_state(other, NodeState::Draining)?;
+    cluster.inflict_for(Harm::Cut(other, Way::Both).on(home), 12_000);
+    cluster.wait(8000)?;
+    cluster.try_put(A, 0)?.expect("it needs no other node");
+    cluster.wait(2000)?;
+    cluster.inflict(Harm::PowerCut.on(A));
+    cluster.wait(10_000)?;
+    cluster.set_state(other, NodeState::Active)?;
+    cluster.wait(20_000)?;
+    cluster.inflict(Harm::PowerCut.on(cluster.all() - A));
+    backups.into_iter().for_each(|it| cluster.put_back_from(it));
+    cluster.excuse_forks();
+    cluster.heal();
+    cluster.wait(10_000)?;
+    assert!(that_are(Standing::Old, &cluster).contains(A), "the disk passed");
+    assert!(cluster.try_put(A, 0)?.is_err());
     Ok(())
 }
 
