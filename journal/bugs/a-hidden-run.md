@@ -73,3 +73,11 @@ The stories of a stale seal clone the host, so that a mate's sighting refuses, a
 ## A word that did not show
 
 A tester saw `status` ask again for a word that the node was only holding back. The node's phase now says so, and `status` tells what the word waits for and asks for no other. The test is `a_word_for_a_volume_that_has_moved_shows_until_it_takes_effect`.
+
+## A killed start hid a move
+
+**Found by** a tester, who lost a write to a true word. A volume came back to a host on which it had once settled, and its first start there was killed before any sync. The second took itself for settled.
+
+**Cause.** Only the order of the note showed that the volume had been away. The first start renewed the note, while the counterfoil still said that it had settled.
+
+**Fix.** A start takes that back, with a sync, before it writes the note. The test is `a_start_that_ends_before_its_first_batch_does_not_hide_that_the_volume_was_away`.

@@ -43,6 +43,16 @@ The last release's deployments have no folder for it, so below level 5 the node 
 **Cost.** One sync of the host's disk at each start. A host whose own disk fails loses its node, and so does a full one that copies on write. Whoever fills `/var/tmp` can stop a first start, but no restart on ext4 or XFS.
 A host's disk that only stalls stops nothing, so its counterfoil lags for that long.
 
+## A run with no seal ignored its counterfoil
+
+**Found by** a tester. With `/dev/shm` full or read-only, volumes that were put back served six partitions of six without a write, although their counterfoils were sound.
+
+**Cause.** The counterfoil was read and written as a part of the seal, and went with it.
+
+**Fix.** Such a run gets a seal in a memory that keeps nothing, so all else happens as it does between two reboots. One that cannot write its note either has no counterfoil, and stops as above. So does one whose file is another user's.
+
+**Test.** `a_run_that_can_keep_no_seal_still_reads_and_writes_its_counterfoil`.
+
 ## What is left
 
 The loss stays if the host's disk has no record past the snapshot. That takes hosts that are replaced or put back whole, or a snapshot from the last 100 ms before a power cut, as when a drive ignores syncs.

@@ -122,6 +122,14 @@ impl HostDisk for CounterfoilFile {
         self.writer.try_send(()).ok();
     }
 
+    fn unsettle(&self) -> Result<(), Error> {
+        let Some(found) = self.found.filter(|it| it.has_settled) else { return Ok(()) };
+        let (file, bytes) =
+            (lock(&self.shared).file.clone(), encode(Counterfoil { has_settled: false, ..found }));
+        let written = file.write_all_at(&bytes, 0).and_then(|()| file.sync_data());
+        written.map_err(|error| Error::io("write the counterfoil", &error))
+    }
+
     fn failure(&self) -> Option<Error> {
         let first = || lock(&self.shared).failures.iter().flatten().next().cloned();
         self.has_failed.load(Relaxed).then(first)?
@@ -324,6 +332,46 @@ mod tests {
             // The power fails again before a first batch.
             site.run(host, 0, || ());
         }
+    }
+
+    #[test]
+    fn a_start_that_ends_before_its_first_batch_does_not_hide_that_the_volume_was_away() {
+        let site = Site::new();
+        let (data, host) = (site.path("data"), site.path("one"));
+        site.run_with("one", 1, Seal::settle);
+        // The host stays up, so the next start there is named after its seal.
+        let start = || {
+            let mut disk = folder::open(&data, 1, 0, 1, Options::default()).unwrap();
+            let counterfoil = CounterfoilFile::open(&data, &host).ok();
+            let sealed = seal(&data, &mut disk.log, 0, counterfoil).unwrap().unwrap();
+            (sealed.0.has_settled(), disk)
+        };
+        let (has_settled, disk) = start();
+        assert!(has_settled);
+        disk.log.note_unsealed_run().unwrap();
+        drop(disk);
+        assert_eq!([(); 2].map(|()| start().0), [false; 2]);
+        forget_seal(&data).unwrap();
+    }
+
+    #[test]
+    fn a_run_that_can_keep_no_seal_still_reads_and_writes_its_counterfoil() {
+        let site = Site::new();
+        let data = site.path("data");
+        let run = |batches, meanwhile: &dyn Fn()| {
+            drop(folder::open(&data, 1, 0, 1, Options::default()).unwrap());
+            let path = Path::new("/dev/shm").join(name_for("edgeward-seal-", &data).unwrap());
+            let held = open_own(&path).inspect(|it| it.lock().unwrap()).unwrap();
+            let found = site.run_with("one", batches, |seal| {
+                assert!(seal.memory_failure().is_some());
+                meanwhile();
+            });
+            drop(held);
+            found
+        };
+        assert_eq!(run(2, &|| site.copy("data", "snapshot")), LastSeal::Missing);
+        site.copy("snapshot", "data");
+        assert_eq!(run(1, &|| ()), LastSeal::Behind);
     }
 
     #[test]

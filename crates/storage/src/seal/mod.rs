@@ -36,6 +36,11 @@ pub(crate) trait HostMemory: Send + Sync {
     fn read_all(&self) -> Result<Vec<u8>, Error>;
 
     fn write_at(&self, offset: u64, bytes: &[u8]) -> Result<(), Error>;
+
+    /// Why nothing of it will outlast the process after all.
+    fn failure(&self) -> Option<&Error> {
+        None
+    }
 }
 
 /// A run, and a record that it had synced.
@@ -56,6 +61,9 @@ pub(crate) trait HostDisk: Send + Sync {
 
     /// The same for the last that was noted, as one that has settled.
     fn settle(&self);
+
+    /// Takes that back from what was found, and waits until the disk has it.
+    fn unsettle(&self) -> Result<(), Error>;
 
     fn failure(&self) -> Option<Error>;
 }
@@ -119,6 +127,11 @@ impl Seal {
         }
     }
 
+    /// Why the next run will find no seal, as after a reboot.
+    pub fn memory_failure(&self) -> Option<&Error> {
+        self.memory.failure()
+    }
+
     /// Why the counterfoil could not be written at the last try.
     pub fn counterfoil_failure(&self) -> Option<Error> {
         self.disk.as_ref()?.failure()
@@ -161,6 +174,10 @@ impl Seal {
         let run = note::name_after(sealed.or(before_reboot), random);
         let has_settled =
             counterfoil.is_some_and(|it| it.has_settled && !note.has_left(it.run, MANY_RUNS));
+        // Once the note has this run, it no longer shows that the volume has been away.
+        if !has_settled {
+            disk.iter().try_for_each(|it| it.unsettle())?;
+        }
         let seal = Self { memory, disk, run, has_settled: Arc::new(has_settled.into()) };
         if !matches!(found, LastSeal::Matching(_)) {
             seal.void()?;
