@@ -240,15 +240,17 @@ fn a_zone_whose_processes_restart_alone_expires_new_keys_unasked() {
     let cluster = TestCluster::running(2, &[]);
     run(&cluster, 0, "edgeward put local/ada gold 1 --site z0-s0");
     cluster.until_settled();
-    cluster.nodes().iter().for_each(|node| cluster.kill(*node).unwrap());
-    ZONE.iter().for_each(|node| cluster.start(*node).unwrap());
     let address = &cluster.topology().node(ZONE[0]).unwrap().client_address;
     let edgeward = |words| {
         shell(&cluster, &format!("EDGEWARD_ADDRESS={address} edgeward {words}")).status.code()
     };
-    until("the word", || edgeward("cluster vouch n0 n1 n2") == Some(0));
-    until("the write", || edgeward("put local/ada pass paid --ttl 1s") == Some(0));
-    until("the expiry", || edgeward("get local/ada pass") == Some(3));
+    for _ in 0..2 {
+        cluster.nodes().iter().for_each(|node| cluster.kill(*node).unwrap());
+        ZONE.iter().for_each(|node| cluster.start(*node).unwrap());
+        until("the word", || edgeward("cluster vouch n0 n1 n2") == Some(0));
+        until("the write", || edgeward("put local/ada pass paid --ttl 1s") == Some(0));
+        until("the expiry", || edgeward("get local/ada pass") == Some(3));
+    }
 }
 
 #[test]

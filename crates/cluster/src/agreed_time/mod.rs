@@ -392,9 +392,9 @@ impl AgreedTime {
         let Some(offset_ms) = self.inherited_offset_ms else { return };
         let is_denied = self.refused_offset_ms.is_some()
             || self.least_offset_ms > Some(offset_ms.saturating_add_unsigned(TOLERANCE_MS));
-        // One that is ahead of them would end keys early.
-        let is_ahead = offset_ms > own_walls.most.saturating_add_unsigned(TOLERANCE_MS);
-        let is_borne_out = own_walls.is_precise() && own_walls.is_near(offset_ms) && !is_ahead;
+        // One that is ahead of them would end keys early, and one that is behind would set deadlines early.
+        let is_borne_out = own_walls.is_precise()
+            && own_walls.nearest(offset_ms).abs_diff(offset_ms) <= TOLERANCE_MS;
         if self.is_agreed() {
             self.inherited_offset_ms = None;
         } else if is_borne_out && !is_denied && !self.is_worth_waiting_for(now) {

@@ -319,7 +319,9 @@ fn a_zone_that_restarts_alone_keeps_the_time_that_its_hosts_have_counted() {
     };
     for (inherited_ms, zones, agreed_ms) in [
         (0, [RIGHT, DARK, DARK], Some(0)),
-        (0, [wrong(MINUTE / 2), DARK, DARK], Some(0)),
+        (0, [wrong(500), DARK, DARK], Some(0)),
+        (-MINUTE / 2, [RIGHT, DARK, DARK], None),
+        (0, [wrong(MINUTE / 2), DARK, DARK], None),
         (0, [wrong(WEEK), DARK, DARK], None),
         (MINUTE / 2, [RIGHT, DARK, DARK], None),
         (WEEK, [RIGHT, DARK, DARK], None),
