@@ -81,3 +81,13 @@ A tester saw `status` ask again for a word that the node was only holding back. 
 **Cause.** Only the order of the note showed that the volume had been away. The first start renewed the note, while the counterfoil still said that it had settled.
 
 **Fix.** A start takes that back, with a sync, before it writes the note. The test is `a_start_that_ends_before_its_first_batch_does_not_hide_that_the_volume_was_away`.
+
+## An upgrade looked like a move
+
+**Found by** a tester. Nodes were upgraded while their keepers were gone, and then lost power beside a dead mate. The word never took effect, where `bf22d2d2` took it at once.
+
+**Cause.** That release leaves no counterfoil, so the volume had to settle, which takes keepers.
+
+**Fix.** A volume that matches a seal of that release has settled. A word is then as safe as it was in the run before. The test is `a_volume_that_an_earlier_release_ran_on_this_host_has_settled`.
+
+**What is left.** A host that reboots as it is upgraded cannot be told from a new one, so its word waits for keepers.

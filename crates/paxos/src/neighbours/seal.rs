@@ -116,6 +116,11 @@ impl Succession {
         }
     }
 
+    /// As the run begins: whether its seal is of a release in which none lapsed.
+    pub fn is_unstamped(&self) -> bool {
+        self.stamp_ms.is_none() && self.legacy.line.len() > 1
+    }
+
     /// Whether no run that an operator vouched for can have voted since its claims were made.
     pub fn is_fresh(&self) -> bool {
         !self.has_lapsed
