@@ -58,12 +58,7 @@ pub struct AgreedTime {
     offset_ms: i64,
     standing: Standing,
     poll: Option<Poll>,
-    /// The least that the offset can be, by the last agreed time on this disk or on a peer's.
-    least_offset_ms: Option<i64>,
-    /// The same by this disk alone, or by any that most zones' clocks have passed.
-    own_offset_ms: Option<i64>,
-    /// The same by most disks of its zone, or by any that most zones' clocks have passed.
-    sure_offset_ms: Option<i64>,
+    least: Least,
     /// When the time last jumped ahead, in milliseconds of the monotonic clock. It may be before the start.
     jumped_at_ms: Option<i64>,
     /// Whether it has heard of earlier jumps from a peer that has an agreed time.
@@ -78,6 +73,17 @@ pub struct AgreedTime {
     inherited_offset_ms: Option<i64>,
     /// The least that it can be by most of the wall clocks that answered the last poll.
     heard_offset_ms: Option<i64>,
+}
+
+/// The least that the offset can be, by the last agreed times on disks.
+#[derive(Default)]
+struct Least {
+    /// By this disk or any peer's.
+    heard: Option<i64>,
+    /// By this disk alone, or by any that most zones' clocks have passed.
+    own: Option<i64>,
+    /// By most disks of its zone, or by any that most zones' clocks have passed.
+    sure: Option<i64>,
 }
 
 enum Standing {
@@ -139,9 +145,7 @@ impl AgreedTime {
             offset_ms,
             standing,
             poll: None,
-            least_offset_ms: None,
-            own_offset_ms: None,
-            sure_offset_ms: None,
+            least: Least::default(),
             jumped_at_ms: None,
             knows_past_jumps: false,
             steady: None,
@@ -155,8 +159,8 @@ impl AgreedTime {
     /// Takes the last time that this node's disk has, or its host.
     pub fn on_restart(&mut self, reached_ms: Option<u64>, now: Instant) {
         self.on_reached(reached_ms, now);
-        self.own_offset_ms = self.own_offset_ms.max(reached_ms.map(|it| offset_ms(it, now)));
-        self.steady = self.least_offset_ms.map(|it| (it, BRIEF_RESTART_MS));
+        self.least.own = self.least.own.max(reached_ms.map(|it| offset_ms(it, now)));
+        self.steady = self.least.heard.map(|it| (it, BRIEF_RESTART_MS));
     }
 
     /// Takes the agreed time of an earlier run, which its host has counted on as that run would have.
@@ -189,7 +193,7 @@ impl AgreedTime {
 
     /// Takes a disk's or a peer's word that a time has come.
     fn on_reached(&mut self, reached_ms: Option<u64>, now: Instant) {
-        self.least_offset_ms = self.least_offset_ms.max(reached_ms.map(|it| offset_ms(it, now)));
+        self.least.heard = self.least.heard.max(reached_ms.map(|it| offset_ms(it, now)));
     }
 
     /// The agreed time, or else the last one from before the start and what has passed since the
@@ -200,7 +204,7 @@ impl AgreedTime {
 
     /// What it logs and tells its peers: the time reached, without what only a peer's disk says.
     pub fn own_ms(&self, now: Instant) -> Option<u64> {
-        let offset_ms = if self.is_agreed() { self.offset_ms } else { self.own_offset_ms? };
+        let offset_ms = if self.is_agreed() { self.offset_ms } else { self.least.own? };
         Some((now.0 / 1000).saturating_add_signed(offset_ms))
     }
 
@@ -209,7 +213,7 @@ impl AgreedTime {
     #[inline]
     pub fn lapsed_ms(&self, now: Instant) -> Option<u64> {
         let heard_offset_ms = self.heard_offset_ms.filter(|_| !self.is_agreed())?;
-        Some((now.0 / 1000).saturating_add_signed(heard_offset_ms.min(self.sure_offset_ms?)))
+        Some((now.0 / 1000).saturating_add_signed(heard_offset_ms.min(self.least.sure?)))
     }
 
     /// While it has no agreed time: what most zones' clocks show, if that is over a minute past the time reached.
@@ -226,7 +230,7 @@ impl AgreedTime {
     }
 
     fn counted_offset_ms(&self) -> Option<i64> {
-        if self.is_agreed() { Some(self.offset_ms) } else { self.least_offset_ms }
+        if self.is_agreed() { Some(self.offset_ms) } else { self.least.heard }
     }
 
     /// Milliseconds since 1970. It is only a guess unless [`Self::is_agreed`].
@@ -277,8 +281,8 @@ impl AgreedTime {
                     .filter(|_| !is_agreed)
                     .map(|it| Bounds::of_majority(it.wall_clocks.values().copied()).least);
                 let sure_offset_ms = poll.as_ref().and_then(|it| it.surely_counted(self.me));
-                self.sure_offset_ms = self.sure_offset_ms.max(sure_offset_ms);
-                let own = self.own_offset_ms.map(|it| (self.me, Bounds::at_least(it)));
+                self.least.sure = self.least.sure.max(sure_offset_ms);
+                let own = self.least.own.map(|it| (self.me, Bounds::at_least(it)));
                 let wall_clocks = [(self.me, Bounds::of_reading(now.unix_ms, at, at))].into();
                 let mut zones = choose();
                 let is_sample = may_sample && zones.len() > FEW_ZONES;
@@ -391,7 +395,7 @@ impl AgreedTime {
     fn fall_back_on_host(&mut self, own_walls: Bounds, now: Instant) {
         let Some(offset_ms) = self.inherited_offset_ms else { return };
         let is_denied = self.refused_offset_ms.is_some()
-            || self.least_offset_ms > Some(offset_ms.saturating_add_unsigned(TOLERANCE_MS));
+            || self.least.heard > Some(offset_ms.saturating_add_unsigned(TOLERANCE_MS));
         // One that is ahead of them would end keys early, and one that is behind would set deadlines early.
         let is_borne_out = own_walls.is_precise()
             && own_walls.nearest(offset_ms).abs_diff(offset_ms) <= TOLERANCE_MS;
@@ -431,12 +435,11 @@ impl AgreedTime {
         let since = match self.standing {
             Standing::Guessed { since, .. } => since,
             Standing::Agreed { .. } => {
-                (self.least_offset_ms, self.heard_offset_ms) =
-                    (Some(self.offset_ms), Some(wanted_ms));
+                (self.least.heard, self.heard_offset_ms) = (Some(self.offset_ms), Some(wanted_ms));
                 Instant::default()
             }
         };
-        (self.own_offset_ms, self.sure_offset_ms) = (self.least_offset_ms, self.least_offset_ms);
+        (self.least.own, self.least.sure) = (self.least.heard, self.least.heard);
         self.standing = Standing::Guessed { since, is_vouched: true };
         self.refused_offset_ms = Some(wanted_ms);
         self.move_into(walls);
@@ -448,7 +451,7 @@ impl AgreedTime {
         }
         // No disk records a jump, so the first nodes of a cluster that starts again must assume one.
         let may_have_missed_one =
-            !std::mem::replace(&mut self.knows_past_jumps, true) && self.least_offset_ms.is_some();
+            !std::mem::replace(&mut self.knows_past_jumps, true) && self.least.heard.is_some();
         let before = self.steady.replace((self.offset_ms, TOLERANCE_MS));
         let has_grown = |(before_ms, slack_ms): (i64, u64)| {
             self.offset_ms > before_ms.saturating_add_unsigned(slack_ms)
