@@ -24,6 +24,7 @@ A follower scans the list into a new file, and then appends its changes, twice a
 
 With three zones, no home and no feed: nothing. Otherwise four watchers for each followed partition of the directory, whose log gets a renewal each minute, and eight questions a second for each followed registry, with a renewal every 2 s while it changes.
 At first a quiet registry was renewed too. Then no log ever rested, saves and purges waited for their two minutes, and `no_disk_has_an_erased_value_after_the_deadline` failed. Now one that has been quiet for 10 s keeps nothing, and its next change costs a scan.
+That holds only for a registry of one page: [a large one's scan was too slow](bugs/a-quiet-registry-that-was-scanned-again.md).
 Each follower's file takes up to twice the list's names, and 1 MiB more. It is not written while the disk is low on room.
 
 ## What is left

@@ -115,4 +115,5 @@ The lag may now say 10 s too much after a move, and is unknown for 10 s after a 
 
 In seed 576000081 of `cdc00dce`, a match was elected after its lifetime, beside a dead member. Its only record was never offered.
 By reading, its leader was still waiting to replace that member, and so counted as in doubt. That wait now ends with the first slot, as it did for a successor.
-The seed has shifted since, so no test shows that this was the cause.
+The seed has shifted since. The story `births::a_match_that_ends_unwritten_beside_a_dead_member_tells_its_feed` has the same signs without that change: the record waits, and is not offered.
+It needs a repair that cannot be collected. With one that is only slow to copy, the record came all the same.

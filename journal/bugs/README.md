@@ -262,6 +262,7 @@ Tokens that had ended, and clients that could stop a node.
 - [A roll left keyspaces out, and brought back what had ended](what-a-roll-wanted.md)
 - [A trail was preferred to a salvage that had more](a-trail-that-beat-a-salvage.md)
 - [A rolled decider kept its part of a trade, and its partner dropped its own](a-rolled-decider.md)
+- [A quiet registry's next match was copied late](a-quiet-registry-that-was-scanned-again.md)
 - [A recorder fell behind with idle cores, and nothing told of its gaps](a-recorder-that-fell-behind.md)
 - [A recorder deleted what rewinds needed, and kept what nobody did](what-a-recorder-kept.md)
 - [A recorder's one label lost its past, its start, or a group](a-recorders-label.md)

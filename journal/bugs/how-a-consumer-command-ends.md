@@ -55,7 +55,8 @@ The command now ends only if every partition has a leader, and no leader has any
 
 - A node's `covers` says the first, now to workers too. It also heeds what has just left with work. If a node cannot vouch, as one of `bf22d2d2` never does to a worker, the partitions are asked.
 - A node tells a worker whether a timer may be due that it has not lent. A partition counts from the moment it is led, before its state has been read.
-- If either stays in doubt for 12 s, the command fails. It used to take what still waited for another consumer's.
+- If either stays in doubt for 12 s, the command fails, unless ever fewer partitions wait. A tester saw a new queue take 19 s to look through 40,000 that had other timers.
+  The command used to take what still waited for another consumer's.
 
 | also tried or weighed | why not |
 |---|---|

@@ -37,6 +37,20 @@ A keyspace that is confined to one zone has no copies of its registry either, si
 
 ## An old edition in the lost zone
 
-This is open, and we made no attempt. After a whole restore, a group hears that a name has gone from that name's partition in the old edition.
-`lost restore` gives up only the edition that serves, so what the old one had in the lost zone is never offered again. A tester showed it on real nodes, twice in two runs.
-The old edition's directory still lists those names, so a fix could give each a generation that carries a gap, as for the matches above.
+After a whole restore, a group hears that a name has gone from that name's partition in the old edition. `lost restore` gave up only the edition that serves, so what the old one had in the lost zone was never offered again.
+A tester showed it on real nodes. A name that the new edition had in another zone was worse off: its records waited for the lost partition for good.
+
+**Fix.** `lost restore` also writes off what the zone had of each replaced edition that a group has yet to read, and restores to nothing those names that the serving edition lacks.
+A partition whose predecessor has been written off begins with a gap, and owes the keys. Other zones go on copying an unread edition's registries.
+After a fence or a new directory, no such edition is noted as read, and its drop waits until the groups have all that is older.
+
+| also weighed | why not |
+|---|---|
+| A new, sealed generation in the old edition | Its version comes from the time, so a consumer would skip the serving edition's records as older |
+| Take no answer for none once any zone is given up | A partition that is only dark would then lose its order |
+
+**Tests.** `feeds::a_group_gets_a_gap_for_each_name_of_an_unread_edition_in_a_lost_zone` and `so_it_does_if_the_directory_was_lost_too`. The second failed our first form, which heeded only fences.
+
+**Cost.** One more survey for each unread edition. If the zone returns, it keeps forks of that edition too. Each name that is told leaves a tombstone.
+
+**What is left.** Nodes that start on empty disks have nothing waiting, so the edition is noted as read before anybody gives it up. Below level 5 nothing says which editions are unread. A match that is over takes no restore.

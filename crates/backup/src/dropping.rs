@@ -41,6 +41,7 @@ pub async fn drop_keyspace(admin: &Admin, keyspace: &str, progress: impl Fn(usiz
     };
     let blank = || DropKeyspaceRequest { catalog_version, ..blank() };
     let fenced_zones = list(admin, keyspace, Bytes::new()).await?.fenced_zones;
+    let has_losses = !fenced_zones.is_empty();
     let mut inquiry = Inquiry {
         keyspace: keyspace.into(),
         cause: Cause::Disks,
@@ -55,7 +56,7 @@ pub async fn drop_keyspace(admin: &Admin, keyspace: &str, progress: impl Fn(usiz
     check_unforked(admin, &inquiry).await?;
     next_to_go().await?;
     let readers = async || match &found {
-        Some(it) if it.state() == State::Replaced => await_readers(admin, it).await,
+        Some(it) if it.state() == State::Replaced => await_readers(admin, it, has_losses).await,
         _ => Ok(()),
     };
     readers().await?;
@@ -99,14 +100,17 @@ async fn check_unforked(admin: &Admin, inquiry: &Inquiry) -> Result<()> {
 }
 
 /// Its partitions keep their last changes until every group of the feed has them. It fails if one has stopped reading.
-async fn await_readers(admin: &Admin, it: &Keyspace) -> Result<()> {
+/// If it `has_losses`, its entries are what gives a later edition's names their gaps, so all that is older must be read.
+async fn await_readers(admin: &Admin, it: &Keyspace, has_losses: bool) -> Result<()> {
+    let began = Instant::now();
     let (edition, name, number) =
         (&it.edition, public_name(&it.edition), edition_number(&it.edition));
     for group in it.feed.iter().flat_map(|it| &it.groups) {
         let (feed, mut fewest) = (admin.client.feed(name, group), (u32::MAX, Instant::now()));
         loop {
             let mut nodes = feed.backlogs().await?;
-            nodes.retain(|(_, it)| it.waiting_editions.contains(&number));
+            let is_behind = |lag_ms| has_losses && Duration::from_millis(lag_ms) > began.elapsed();
+            nodes.retain(|(_, it)| it.waiting_editions.contains(&number) || is_behind(it.lag_ms));
             match nodes.iter().filter_map(|(_, it)| it.waiting_partitions).sum() {
                 0 => break,
                 waiting if waiting < fewest.0 => fewest = (waiting, Instant::now()),

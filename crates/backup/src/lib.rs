@@ -6,7 +6,7 @@
 //! is `room`, into hidden `editions`, with the `transfers` that have tickets ended. `lost` restores the partitions that `survey` finds to have gone with a zone
 //! or its disks, by the `evidence` of the nodes and their `damage`, once `salvage` has saved what is left of them. `saved`
 //! says what the backups have of each, and `registry` and `directory` rebuild what listed them, with the `ends` that the old directory knew of.
-//! `untold` gives a feed the ends of the matches that are not restored.
+//! `untold` gives a feed the ends of the matches that are not restored, and `old_editions` those of replaced editions.
 //! `follow` appends a feed to a `trail`, whose records `replay` lays over images: for `roll`, to take lost partitions forward, and for a `rewind` to any moment.
 //! `chain` judges whether they lead there, and the recorder's `progress` vouches for a moment before a loss.
 //! `reach` says which times a trail has, `dating` where its reading begins, and `upkeep` gives it backups and prunes it. `scrub` takes erased values out of what that keeps. A `partial` answer says what it lacks.
@@ -45,6 +45,7 @@ mod lines;
 mod listed;
 mod loader;
 mod lost;
+mod old_editions;
 mod own_copy;
 mod partial;
 mod partners;
@@ -92,6 +93,7 @@ pub use import::{check_import, import};
 pub use lines::{Copied, Names, export};
 pub use loader::Tally;
 pub use lost::{Recovery, Replacement, foresee, replace};
+pub use old_editions::tell_of_old_editions;
 pub use partial::Partial;
 pub use partners::Risks;
 pub use place::Place;

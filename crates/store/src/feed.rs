@@ -217,6 +217,13 @@ impl Stretch {
         self.gap = Some((Version(0), self.gap.map_or(version.into(), |it| it.1)));
     }
 
+    /// For such a stretch, if no restore need have begun its generation.
+    pub fn owe_keys(&mut self) {
+        if self.page.is_none() {
+            self.through.owed = Owed::From(Bytes::new());
+        }
+    }
+
     /// Whether it ends with some of the keys.
     pub fn has_page(&self) -> bool {
         self.page.is_some()

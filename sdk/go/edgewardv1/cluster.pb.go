@@ -6969,8 +6969,10 @@ type Keyspace_Feed struct {
 	BudgetBytes uint64 `protobuf:"varint,3,opt,name=budget_bytes,json=budgetBytes,proto3" json:"budget_bytes,omitempty"`
 	// As `MarkRecorder` was told.
 	GroupsWithoutBackup []string `protobuf:"bytes,4,rep,name=groups_without_backup,json=groupsWithoutBackup,proto3" json:"groups_without_backup,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// From level 5: whether the edition is replaced, and some group is not known to have read it to its end.
+	Unread        bool `protobuf:"varint,5,opt,name=unread,proto3" json:"unread,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Keyspace_Feed) Reset() {
@@ -7029,6 +7031,13 @@ func (x *Keyspace_Feed) GetGroupsWithoutBackup() []string {
 		return x.GroupsWithoutBackup
 	}
 	return nil
+}
+
+func (x *Keyspace_Feed) GetUnread() bool {
+	if x != nil {
+		return x.Unread
+	}
+	return false
 }
 
 // The zone that knows which of the names with a prefix exist.
@@ -8059,7 +8068,7 @@ const file_edgeward_v1_cluster_proto_rawDesc = "" +
 	"\fall_editions\x18\x01 \x01(\bR\vallEditions\x12\x16\n" +
 	"\x06newest\x18\x02 \x01(\bR\x06newest\"L\n" +
 	"\x15ListKeyspacesResponse\x123\n" +
-	"\tkeyspaces\x18\x01 \x03(\v2\x15.edgeward.v1.KeyspaceR\tkeyspaces\"\xb5\x05\n" +
+	"\tkeyspaces\x18\x01 \x03(\v2\x15.edgeward.v1.KeyspaceR\tkeyspaces\"\xcd\x05\n" +
 	"\bKeyspace\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0f\n" +
 	"\x03f_d\x18\x02 \x01(\rR\x02fD\x12\x0f\n" +
@@ -8074,13 +8083,14 @@ const file_edgeward_v1_cluster_proto_rawDesc = "" +
 	"replacedBy\x12.\n" +
 	"\x04feed\x18\n" +
 	" \x01(\v2\x1a.edgeward.v1.Keyspace.FeedR\x04feed\x12\x1a\n" +
-	"\bdropping\x18\f \x01(\bR\bdropping\x1a\x94\x01\n" +
+	"\bdropping\x18\f \x01(\bR\bdropping\x1a\xac\x01\n" +
 	"\x04Feed\x12\x16\n" +
 	"\x06groups\x18\x01 \x03(\tR\x06groups\x12\x1d\n" +
 	"\n" +
 	"old_values\x18\x02 \x01(\bR\toldValues\x12!\n" +
 	"\fbudget_bytes\x18\x03 \x01(\x04R\vbudgetBytes\x122\n" +
-	"\x15groups_without_backup\x18\x04 \x03(\tR\x13groupsWithoutBackup\x1a2\n" +
+	"\x15groups_without_backup\x18\x04 \x03(\tR\x13groupsWithoutBackup\x12\x16\n" +
+	"\x06unread\x18\x05 \x01(\bR\x06unread\x1a2\n" +
 	"\x04Home\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\fR\x06prefix\x12\x12\n" +
 	"\x04zone\x18\x02 \x01(\tR\x04zone\"j\n" +

@@ -3020,7 +3020,7 @@ type FeedResponse struct {
 	Leader  *uint32 `protobuf:"varint,2,opt,name=leader,proto3,oneof" json:"leader,omitempty"`
 	Receipt []byte  `protobuf:"bytes,3,opt,name=receipt,proto3" json:"receipt,omitempty"`
 	// At most so many of that node's partitions have something that the group has yet to acknowledge.
-	// For a worker with a lease of zero, it is 1 if a timer may be due that no worker has been given.
+	// For a worker with a lease of zero, it is 0 unless a timer may be due that no worker has been given.
 	// Absent if it has been removed, or with a lease of zero if it is down. With any other lease, a node
 	// that cannot reach it fails the call as `REASON_UNAVAILABLE`: ask again, through another if you can.
 	WaitingPartitions *uint32 `protobuf:"varint,4,opt,name=waiting_partitions,json=waitingPartitions,proto3,oneof" json:"waiting_partitions,omitempty"`

@@ -103,11 +103,12 @@ impl<'a> Feeder<'a> {
         }
     }
 
-    /// See [`State::stretch`]. It is for a poll that came at `asked_at`.
+    /// See [`State::stretch`]. It is for a poll that came at `asked_at`. It `follows_loss` if the partition
+    /// of this name in an earlier edition was lost.
     pub fn stretch(
         &mut self,
         reader: (GroupId, Option<&Position>),
-        asked_at: Instant,
+        (asked_at, follows_loss): (Instant, bool),
         env: &mut Env,
     ) -> Result<Option<(Stretch, Claim)>, NotNow> {
         let claim = self.claim(asked_at, env)?;
@@ -121,10 +122,11 @@ impl<'a> Feeder<'a> {
         residency::give_back_if_crowded(self.core, env);
         let Some(mut stretch) = stretch.ok_or(NotNow::Reading)? else { return Ok(None) };
         // A trail needs no gap: it knows how far it had come, and that the restore has no version before it.
-        if (self.was_lost() && self.is_new_to(reader) && !stretch.is_empty())
+        if ((self.was_lost() || follows_loss) && self.is_new_to(reader) && !stretch.is_empty())
             && !is_recorders(&env.view().catalog().feeds, reader.0)
         {
             stretch.begin_with_loss(self.core.descriptor().version);
+            follows_loss.then(|| stretch.owe_keys());
         }
         Ok(Some((stretch, claim)))
     }

@@ -80,8 +80,8 @@ fn a_feeds_changes_need_a_round_or_a_commit_that_began_after_the_poll_came() {
             let key = group.hosts[0].admit(put);
             group.hosts[0].handle(Input::Request(key));
         }
-        let read =
-            group.hosts[0].call(|it, env| feeder(it, env).unwrap().stretch(reader, asked_at, env));
+        let read = group.hosts[0]
+            .call(|it, env| feeder(it, env).unwrap().stretch(reader, (asked_at, false), env));
         let (stretch, claim) = read.unwrap().unwrap();
         assert_eq!((stretch.count(), standing(&mut group, claim)), (1, expected));
     }

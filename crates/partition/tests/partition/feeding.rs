@@ -15,6 +15,7 @@ fn its_own_reads_do_not_keep_it_from_asking_again() {
     let page = |number: u32| Item::Page(PageId::of(&number.to_le_bytes()));
     host.disk.asked.extend((0..4096).map(page));
     let now = host.now();
-    let read = host.call(|it, env| feeder(it, env).expect("it leads").stretch((1, None), now, env));
+    let read = host
+        .call(|it, env| feeder(it, env).expect("it leads").stretch((1, None), (now, false), env));
     assert_eq!(read.err(), Some(NotNow::Reading));
 }

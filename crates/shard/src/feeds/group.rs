@@ -348,10 +348,11 @@ impl Group {
         }
         let Waiter { key, came_at, .. } = self.polls[0];
         let reader = (self.id, after.as_ref().or(self.acknowledged.get(&id)));
+        let follows_loss = self.predecessors.was_any_lost(id);
         let found = partitions.table().find(id).and_then(|index| {
             partitions.run(index, traffic, view, |it, env| {
                 let mut leader = feeder(it, env)?;
-                let read = leader.stretch(reader, came_at, env).transpose()?;
+                let read = leader.stretch(reader, (came_at, follows_loss), env).transpose()?;
                 Some(read.map(|(it, claim)| {
                     (
                         (leader.party(), it, claim),

@@ -6,6 +6,7 @@
 //! Each is asked by a poll that has its address. Nothing is asked of an edition that has been dropped, or that
 //! the group is [known to have read](edgeward_schema::read_editions), or about a match that was issued since.
 //! A partition that was lost takes no answer for none, since its predecessor may have been lost with it.
+//! If a predecessor has been written off, the group gets a gap and the keys in place of its last records.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -43,6 +44,7 @@ struct Entry {
     asked: Option<u64>,
     asks_at: Instant,
     was_lost: bool,
+    has_lost_predecessor: bool,
 }
 
 impl Predecessors {
@@ -98,6 +100,11 @@ impl Predecessors {
         false
     }
 
+    /// Once they [are read](Self::are_read).
+    pub(super) fn was_any_lost(&self, id: PartitionId) -> bool {
+        self.entries.get(&id).is_some_and(|it| it.has_lost_predecessor)
+    }
+
     pub(super) fn on_answer(
         &mut self,
         id: PartitionId,
@@ -109,6 +116,9 @@ impl Predecessors {
         self.under_way -= 1;
         match answer {
             Ok(Answer::Fed(it)) if it.waiting == Some(0) => entry.read_below = asked + 1,
+            Ok(Answer::Fed(it)) if it.waiting.is_none() => {
+                (entry.read_below, entry.has_lost_predecessor) = (asked + 1, true);
+            }
             Err(Failure::NoSuchPartition | Failure::Finished) => entry.read_below = asked + 1,
             Err(Failure::Unavailable(_) | Failure::TimedOut) if entry.was_lost => {
                 entry.read_below = asked + 1;

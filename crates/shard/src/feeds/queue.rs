@@ -95,8 +95,15 @@ impl Queue {
         (self.polls.is_empty() && self.answers.is_empty()).then_some(self.polled_at)
     }
 
-    /// Whether a timer may be due that no worker has been given.
-    pub(super) fn may_have_due(&self, view: View) -> bool {
+    /// Zero unless a timer may be due that no worker has been given. It falls as the queue looks at its partitions.
+    pub(super) fn waiting(&self, holders: &Holders, view: View) -> u32 {
+        match !holders.is_empty() && self.may_have_due(view) {
+            true => (self.ready.len() + self.unread.count(holders)).max(1) as u32,
+            false => 0,
+        }
+    }
+
+    fn may_have_due(&self, view: View) -> bool {
         let mut paused = self.by_pause.iter().take_while(|it| it.0 <= view.now() + PAUSE);
         !(self.ready.is_empty() && self.unread.is_empty())
             || self.by_time.first().is_some_and(|it| it.0 <= reached_ms(view))

@@ -84,7 +84,7 @@ impl Timers {
         queue.on_poll((key, poll.consumer, poll.lease_ms), &take, traffic, view);
         if let Some(mut covers) = covers {
             covers.retain(|_| !queue.misses_any(view.now()));
-            let waiting = Some(u32::from(!holders.is_empty() && queue.may_have_due(view)));
+            let waiting = Some(queue.waiting(holders, view));
             reply(key, Batch { waiting, covers, ..Batch::default() }, traffic, view);
         }
     }

@@ -51,6 +51,8 @@ pub(super) struct Unread {
     hand: Option<PartitionId>,
     /// It gives those with this stamp or a later one, after that partition.
     sweep: Option<(u64, Option<PartitionId>)>,
+    /// How many holders it has passed.
+    passed: usize,
     /// The stamp from which the next sweep must give them.
     missed_from: Option<u64>,
     is_sweeps_turn: bool,
@@ -73,6 +75,13 @@ impl Unread {
 
     pub(super) fn is_empty(&self) -> bool {
         self.listed.is_empty() && self.sweep.is_none() && self.missed_from.is_none()
+    }
+
+    /// About how many it has yet to give.
+    pub(super) fn count(&self, holders: &Holders) -> usize {
+        let all = holders.stamps.len();
+        let unswept = self.sweep.map_or(0, |_| all.saturating_sub(self.passed));
+        self.listed.len() + unswept + self.missed_from.map_or(0, |_| all)
     }
 
     pub(super) fn add(&mut self, id: PartitionId, stamp: u64) {
@@ -103,13 +112,14 @@ impl Unread {
     fn swept(&mut self, holders: &Holders, skips: &mut usize) -> Option<PartitionId> {
         if self.sweep.is_none() {
             self.sweep = self.missed_from.take().map(|from| (from, None));
+            self.passed = 0;
         }
         let (from, after) = self.sweep.as_mut()?;
         for (id, stamp) in holders.stamps.range((after.map_or(Unbounded, Excluded), Unbounded)) {
             if stamp < from {
                 *skips = skips.checked_sub(1)?;
             }
-            *after = Some(*id);
+            (*after, self.passed) = (Some(*id), self.passed + 1);
             if stamp >= from {
                 return Some(*id);
             }

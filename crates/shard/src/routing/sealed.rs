@@ -24,7 +24,8 @@ pub(super) fn answer(request: &Request, tombstone: Option<&Floor>, usual: Verdic
     let is_registry = is_registry(request.address.name());
     match &request.operation {
         Operation::Export { .. } | Operation::ExportChanges { .. } => usual,
-        // One that was lost is never restored, so it has nothing left either.
+        // One that was lost is never restored, so nobody can say what it had left.
+        Operation::Feed(_) if was_lost => Some(Ok(Answer::Fed(Box::default()))),
         Operation::Feed(_) => Some(Err(Failure::NoSuchPartition)),
         Operation::Write { body, .. }
             if body.is_seal()

@@ -84,6 +84,8 @@ struct Roll {
     has_doubts: bool,
     /// A node that may have something.
     waiting: Option<u32>,
+    /// How many partitions of all nodes may. That falls while a new queue looks through them.
+    count: u64,
 }
 
 impl Roll {
@@ -101,6 +103,7 @@ impl Roll {
             silent: silent.into_keys().collect(),
             has_doubts: heard.iter().any(|(node, it)| !it.covers.contains(node) || it.lag_ms > 0),
             waiting: heard.iter().find(|it| it.1.waiting_partitions > Some(0)).map(|it| *it.0),
+            count: heard.values().filter_map(|it| it.waiting_partitions).map(u64::from).sum(),
         }
     }
 }
@@ -127,7 +130,7 @@ async fn until_idle(
     };
     let ((), mut before) = tokio::join!(sleep(period), first);
     // `unserved` is what the partitions said, if they were asked just before.
-    let (mut has_settled, mut unserved, mut since) = (false, None, None);
+    let (mut has_settled, mut unserved, mut since) = (false, None, None::<(u64, Instant)>);
     loop {
         client.until_served().await?;
         let mut after = Roll::take(call, client).await;
@@ -144,7 +147,9 @@ async fn until_idle(
             (before, has_settled, unserved, since) = (after, true, None, None);
             continue;
         }
-        let since = *since.get_or_insert_with(Instant::now);
+        // It waits on while fewer wait than ever.
+        let now = (after.count, Instant::now());
+        let (_, since) = *since.insert(since.map_or(now, |it| now.min(it)));
         let why = match (before.waiting.or(after.waiting), unserved.take()) {
             (Some(node), _) => Some(format!("n{node} cannot give it, or another consumer has it")),
             (None, Some(None)) => return Ok(()),

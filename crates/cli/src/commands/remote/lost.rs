@@ -141,10 +141,17 @@ impl Run for Args {
                 report(subject, &replaced, before, output)?;
                 let fragments = replaced.iter().flat_map(|it| holdings.fragments(&it.partition));
                 fragments.for_each(|(backup, it)| warn_of_fragment(backup, it));
+                is_whole &= tell_of_old_editions(&admin, edition, zone).await;
             }
         }
         Ok(is_whole)
     }
+}
+
+/// Returns whether that is done.
+async fn tell_of_old_editions(admin: &edgeward_backup::Admin, edition: &str, zone: &str) -> bool {
+    let told = edgeward_backup::tell_of_old_editions(admin, edition, zone).await;
+    told.inspect_err(|error| eprintln!("warning: {error:#}. Run this again.")).is_ok()
 }
 
 fn tell_of_trails(Rolled { trails, risks, .. }: &Rolled) {

@@ -1,6 +1,7 @@
 //! What only a lost zone listed is named, and a feed is told of its matches' ends.
 
 use std::collections::BTreeSet;
+use std::os::unix::fs::MetadataExt;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -8,7 +9,7 @@ use edgeward_client::api::feed_record::Event;
 use edgeward_client::api::{InspectPartitionsRequest, ListCopiedNamesRequest, edit, ends_at_ms};
 use edgeward_client::{Partition, Reason};
 use edgeward_link::{Cut, Rules};
-use futures_util::future::try_join_all;
+use futures_util::future::{join_all, try_join_all};
 use tokio::time::{sleep, timeout};
 
 use super::issued::{HOUR, issue, refusal, seen_by};
@@ -16,7 +17,7 @@ use super::{names, sorted, text};
 use crate::support::{PATIENCE, TestCluster, until};
 
 /// Waits until nodes outside `zone` have copied the entries of these partitions from the `lists`.
-async fn until_copied(
+pub(super) async fn until_copied(
     cluster: &TestCluster,
     zone: &str,
     (keyspace, lists): (&str, Vec<Bytes>),
@@ -46,7 +47,7 @@ async fn until_copied(
 }
 
 /// With one home.
-fn directory(cluster: &TestCluster) -> (&'static str, Vec<Bytes>) {
+pub(super) fn directory(cluster: &TestCluster) -> (&'static str, Vec<Bytes>) {
     let count = cluster.topology().file().directory_partitions + 1;
     ("_system", (0..count).map(|it| format!("directory-{it}").into()).collect())
 }
@@ -158,6 +159,32 @@ async fn it_is_told_although_the_other_nodes_have_forgotten_matches_that_ended_a
     let mut feed = client.feed("game", "index");
     let records = timeout(PATIENCE, feed.next()).await.unwrap().unwrap();
     assert_eq!(records[0].partition, game.name());
+}
+
+/// A scan makes a new file. The pause is the cause: a small registry would keep no changes after it.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_next_name_of_a_large_and_quiet_registry_waits_for_no_scan() {
+    let cluster = TestCluster::running(3, &["--no-follow"]);
+    cluster.run("keyspace alter local --feed index");
+    let far = cluster.client_at("z2-s0").await;
+    let copy = async |count| {
+        let games = join_all((0..count).map(|_| issue(&far, "local", HOUR))).await;
+        until_copied(&cluster, "z2", ("local", vec!["~issued~z2".into()]), &games).await;
+    };
+    let files = || {
+        let folders = cluster.nodes().iter().map(|it| cluster.data_folder(*it).join("names"));
+        let all = folders.flat_map(std::fs::read_dir).flatten().flatten();
+        let of = |it: std::fs::DirEntry| Some((it.path(), it.metadata().ok()?.ino()));
+        BTreeSet::from_iter(all.filter_map(of))
+    };
+    copy(300).await;
+    let before = files();
+    sleep(Duration::from_secs(35)).await;
+    // Each waits for some follower's next question.
+    for _ in 0..10 {
+        copy(1).await;
+    }
+    assert!(!files().is_disjoint(&before), "every follower has scanned it again");
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

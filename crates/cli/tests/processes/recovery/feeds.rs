@@ -12,6 +12,7 @@ use edgeward_topology::{NodeId, TopologyFile};
 use futures_util::future::{select_ok, try_join_all};
 use serde_json::Value as Json;
 
+use super::copied_names::{directory, until_copied};
 use super::in_place::give;
 use super::issued::{HOUR, issue};
 use super::printed;
@@ -652,4 +653,55 @@ async fn a_gap_names_the_changes_that_were_lost_with_a_zone() {
     assert_eq!(told.events("ada"), [Event::Gap, Event::Restored, Event::State]);
     let gap = told.of("ada")[0];
     assert!(gap.after < 2 && 2 <= gap.version, "{gap:?}");
+}
+
+/// The old edition has each name in the last zone. The new one lacks `gone` and the match, and has the others in the first.
+async fn lose_an_unread_edition(zones: usize) {
+    let (cluster, zone) =
+        (TestCluster::running(zones, &["--no-follow"]), format!("z{}", zones - 1));
+    cluster.run("keyspace alter local --feed index");
+    let (near, far) =
+        (cluster.client_at("z0-s0").await, cluster.client_at(&format!("{zone}-s0")).await);
+    near.partition("local", "kept").put("gold", "1").await.unwrap();
+    let backup = cluster.back_up("local", "");
+    cluster.run(&format!("move local/kept {zone}-s0"));
+    for name in ["gone", "again"] {
+        far.partition("local", name).put("sword", "rare").await.unwrap();
+    }
+    let game = issue(&far, "local", HOUR).await;
+    cluster.run(&format!("restore {backup} {WHOLE}"));
+    near.partition("local", "again").put("gold", "2").await.unwrap();
+    let lists = ("local@0", vec![format!("~issued~{zone}").into()]);
+    until_copied(&cluster, &zone, lists, std::slice::from_ref(&game)).await;
+    if zones == 2 {
+        let lost = ["kept", "gone", "again", "~issued~z1"].map(|it| far.partition("local", it));
+        until_copied(&cluster, &zone, directory(&cluster), &lost).await;
+    }
+    cluster.zone(&zone).into_iter().for_each(|node| cluster.kill(node).unwrap());
+    for _ in 0..2 {
+        cluster
+            .run(&format!("lost restore {zone} --empty-if-missing --accept-loss --confirm {zone}"));
+    }
+    let game = str::from_utf8(game.name()).unwrap();
+    let (names, mut feed) = (["kept", "again", "gone", game], near.feed("local", "index"));
+    let has_state = |it: &Told, name| it.events(name).contains(&Event::State);
+    let told =
+        Told::default().by(&mut feed, |it| names.iter().all(|name| has_state(it, name))).await;
+    for (name, keys) in names.into_iter().zip([1, 1, 0, 0]) {
+        let state = told.of(name).into_iter().find(|it| it.event() == Event::State).unwrap();
+        assert_eq!((told.events(name)[0], state.items.len()), (Event::Gap, keys), "{name}");
+    }
+    let gone = near.partition("local", "gone");
+    assert!(gone.get("sword").await.unwrap().item.is_none());
+    gone.put("gold", "3").await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_group_gets_a_gap_for_each_name_of_an_unread_edition_in_a_lost_zone() {
+    lose_an_unread_edition(3).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn so_it_does_if_the_directory_was_lost_too() {
+    lose_an_unread_edition(2).await;
 }

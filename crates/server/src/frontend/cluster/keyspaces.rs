@@ -156,6 +156,7 @@ pub(super) fn describe(catalog: &Catalog, edition: &str) -> api::Keyspace {
             old_values: feed.has_old_values,
             budget_bytes: feed.budget_bytes,
             groups_without_backup: super::recorders::groups_without_backup(catalog, edition),
+            unread: edgeward_node::read_editions::unread(catalog).any(|it| it.0 == edition),
         }),
         dropping: catalog.is_closed(edition),
     }

@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bytes::Bytes;
-use edgeward_node::edition::number;
+use edgeward_node::edition::{number, public_name};
 use edgeward_node::feed::{Poll, Receipt};
 use edgeward_node::read_editions::{note_read, unread};
 use edgeward_node::{Address, Answer, Catalog, Operation, Request};
@@ -71,6 +71,13 @@ async fn is_read(
     catalog: &Catalog,
     handle: &NodeHandle,
 ) -> bool {
+    // No node has what was lost of it, and the names that follow must still find that out.
+    let published_ms = catalog.published_ms(&catalog.resolve(public_name(edition)));
+    if catalog.has_any_fence_since(catalog.replaced_by(edition))
+        || super::refounding::times_ms(catalog).any(|it| it >= published_ms)
+    {
+        return false;
+    }
     let ask = async |node| {
         let poll =
             Poll { node, group, consumer: 0, receipt: Receipt::default(), lease_ms: 0, take: None };

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use edgeward_node::read_editions::unread;
 use edgeward_node::{
     Address, Catalog, Keyspace, PartitionId, REGISTRY, SYSTEM_KEYSPACE, Status, homes,
 };
@@ -30,7 +31,9 @@ pub(super) fn followed(catalog: &Catalog, status: &Status) -> Vec<Address> {
         }
     };
     lists.retain(|it| is_mine(it.id(), &system, catalog, status));
-    for edition in catalog.feeds.keys().map(|it| catalog.resolve(it)) {
+    let replaced = unread(catalog).map(|it| it.0).filter(|it| !catalog.is_closed(it));
+    let serving = catalog.feeds.keys().map(|it| catalog.resolve(it));
+    for edition in BTreeSet::from_iter(serving.chain(replaced.map(Into::into))) {
         if let Some(keyspace) = catalog.keyspaces.get(&edition).filter(|it| it.tolerance.f_z == 0) {
             let all = registries(&edition, catalog);
             lists.extend(all.filter(|it| is_mine(it.id(), keyspace, catalog, status)));

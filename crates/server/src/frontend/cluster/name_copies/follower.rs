@@ -26,8 +26,9 @@ const LONGEST_PAUSE: Duration = Duration::from_secs(4);
 const NAMES_PER_SCAN: u32 = 256;
 /// A watch would keep a registry from retiring for minutes, and so hold up the drop of its edition.
 const REGISTRY_KEEPS_MS: u32 = 15_000;
-/// A registry that has not changed for so long is asked to keep nothing, and is scanned again at its next change.
-/// Each renewal is a write, and a node whose log never rests saves and purges late.
+/// A registry of one page that has not changed for so long is asked to keep nothing, and is scanned again at its next change.
+/// Each renewal is a write, and a node whose log never rests saves and purges late. But a larger one's scan would
+/// keep its next name from the copy for too long.
 const QUIET_AFTER: Duration = Duration::from_secs(10);
 /// A copy is written afresh once it has doubled, and grown by this.
 const SLACK_BYTES: usize = 1 << 20;
@@ -48,8 +49,13 @@ impl Follower {
             if !is_followed && self.reader().all(Bytes::new(), 1).await.is_ok() {
                 self.folder.remove(self.list.id()).await.ok();
             } else if is_followed && let Some((copy, version)) = self.scan().await {
+                let began = Instant::now();
                 self.follow(copy, version).await;
                 pause = PAUSE;
+                // A name may be waiting for the scan.
+                if began.elapsed() > QUIET_AFTER {
+                    continue;
+                }
             }
             sleep(pause).await;
             pause = LONGEST_PAUSE.min(2 * pause);
@@ -79,9 +85,12 @@ impl Follower {
     /// Ends when the copy must be written afresh.
     async fn follow(&self, mut copy: Draft, mut after: Version) -> Option<()> {
         let (most_bytes, mut pause) = (2 * copy.bytes + SLACK_BYTES, PAUSE);
-        let mut changed_at = Instant::now();
+        let (mut changed_at, mut may_rest) = (Instant::now(), None);
         while copy.bytes < most_bytes && self.has_room() {
-            let keep_ms = if changed_at.elapsed() < QUIET_AFTER { REGISTRY_KEEPS_MS } else { 0 };
+            if may_rest.is_none() && changed_at.elapsed() >= QUIET_AFTER {
+                may_rest = self.is_small_registry().await;
+            }
+            let keep_ms = if may_rest == Some(true) { 0 } else { REGISTRY_KEEPS_MS };
             let (Changes { changes, through }, has_more) =
                 match self.ask(Some(after), keep_ms).await {
                     Ok(Answer::Changes(it)) => (it, false),
@@ -99,12 +108,18 @@ impl Follower {
             let edits = changes.into_iter().flat_map(|it| it.edits);
             self.warn(copy.append(&Vec::from_iter(edits.filter_map(edited))).await)?;
             if through != after {
-                changed_at = Instant::now();
+                (changed_at, may_rest) = (Instant::now(), None);
             }
             (after, pause) = (through, PAUSE);
             sleep(if has_more { Duration::ZERO } else { PAUSE }).await;
         }
         None
+    }
+
+    /// `None` if it cannot be read.
+    async fn is_small_registry(&self) -> Option<bool> {
+        let (reader, is_registry) = (self.reader(), is_registry(self.list.name()));
+        Some(is_registry && reader.all(Bytes::new(), NAMES_PER_SCAN).await.ok()?.1.is_none())
     }
 
     /// For the changes after a version, or else for the present version. A registry then keeps later ones for `keep_ms`.
