@@ -516,7 +516,7 @@ Checks that were wrong, too kind, or dependent on timing.
 - [One request ID paid twice](one-id-paid-twice.md).
 - [A player's `issue` and another subject's repeat of it got a match each](an-issue-that-two-subjects-send.md).
 - [A write got an earlier version than a trade that its writer had seen](a-write-before-a-trade-that-it-had-seen.md). Open during a cut.
-- [The retry of a trade that only read got other values](a-view-that-read-afresh.md). Open where its result has no place.
+- [The retry of a trade that only read got other values](a-view-that-read-afresh.md). Open where its result has no place, with proofs.
 - [A dark decider stopped all writes to a full partition](a-full-part-that-held-every-key.md). Open for one that is past its expiry.
 - [The retry of a trade needed every part](a-retry-that-needed-every-part.md). Open for a part that has yet to commit.
 - [A write beside a whole restore was told that its ID was too old](a-write-across-a-publication.md)

@@ -24,6 +24,11 @@ Telling them apart takes some bits for each write in the longest result time, wh
 A retired partition keeps only the spans of its IDs' times. [A patch](a-timely-trade-that-had-expired.patch) has a deleted partition wait out the grace before it retires. It mends that case, and was not kept.
 One keyspace with a day would make every `keyspace drop` wait a day, and a short result time would no longer free a name, as `retirement` shows by failing. A filter of IDs in the tombstone would stay for good, and fill after some dozens of writes.
 
+**Why neither has a fix.** Let a holder keep `b` bits, however they are used, and take more than `b` writes within the decider's result time. Call `n` IDs possible, each of which was used or not: there are 2ⁿ histories, and for `n > b`
+two of them leave the same bits. Some ID was used in one and not in the other, and a trade under it gets one answer in both. That breaks P26 in the first, or P28 in the second. A tombstone is the same with a small `b`.
+The decider cannot tell either, since it never saw those writes. So a larger bound only moves the case. Dropping the values from forgotten results would move it a long way for a partition whose transactions read much, as in the test.
+That means loading and rewriting sealed pages in the background, and was not built. We keep P26, since the other mistake pays twice.
+
 **Tests.** `trades::result_times`, `trades::neighbours::a_trade_has_its_deciders_result_time_and_its_id_still_changes_a_holder_once`, and `senders::a_holder_knows_its_ids_for_the_grace_unless_their_results_have_been_dropped`.
 Two stories of `results` assert that space is freed at the result time, and now give every keyspace the same one.
 

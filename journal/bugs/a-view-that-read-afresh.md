@@ -17,13 +17,36 @@ It answers with what the decider returns, which is the first result. It needs le
 | Have the SDKs send no ID with a view unless the caller gives one | It would spare most views the commit. But each SDK names the ID in its errors, for a repeat, and old ones would still send it. Not built |
 
 **What is left.** A view is never refused for its result's sake, since programs rely on that. So its retry reads afresh if the result was not kept:
-its decider has no partition, and may be given none (P161); it read over 3.25 MiB, which no log entry holds; its values may not be stored in the decider's zones; or the decider had no room.
+a name that had no partition [has got one since](#a-name-with-no-partition); it read over 3.25 MiB, which no log entry holds; its values may not be stored in the decider's zones; or the decider had no room.
+The last three have one proof. The values may be overwritten once they have been read, so a retry needs a copy of them. A view that may be repeated cannot be told from one that never will be.
+So a node must store every such answer, refuse it, or forget it. Views can read without limit and disks are finite, and a confined value may have no part that is allowed to store it.
+Refusing stops reads for want of room (P125), and stops views that work with `bf22d2d2`. The limits could be higher, but there must be some.
 
 **Tests.** `trades::request_ids`. The story `views_of_busy_partitions_leave_no_values_among_the_results` had been changed to send no ID. It has its old bound again with an ID at level 4, and with none at level 5.
 With an ID at level 5 that bound contradicts P24, so there the decider must have exactly one copy of the answer, and the other part none.
 
 **Cost.** A view with an ID, as from any SDK, takes a third commit, and its values stay in its decider for the result time. It uses its ID up there.
-So a deleted decider does not retire while views keep coming, as with transactions that only read it. That is an open bug.
+So a deleted decider does not retire while views keep coming, as with transactions that only read it. That is an open bug, and [has a proof](#a-name-with-no-partition).
+
+## A name with no partition
+
+**Fix.** A decider that has no partition is given none (P161), so such a view was never kept, and any write to another part changed its retry. The coordinator now locates the other parts, all at once,
+and keeps the result in the first in rank that has a partition and may store the values. The test is `the_retry_of_a_view_whose_decider_has_no_partition_gets_the_first_result`.
+That costs such a view one more round of reads and a commit, and uses its ID up in that part. `Outcome` finds it there, and not at the decider. Other views pay nothing.
+
+**What is left** is one case, for views and for transactions alike: the name that would have kept the result is created between two attempts.
+In one history a client reads the absent name under an ID, somebody writes it, and the client retries. In the other the first attempt is lost on its way. The retry must find nothing in the first (P24), and the write in the second, if that
+was confirmed before the attempt that arrives was made. The ID's time tells nothing, since it is the same in both. If the read stores nothing, all disks are the same in both. So it must store its ID where the new partition will look.
+
+| where | verdict |
+|---|---|
+| In a partition that it creates, as a write whose condition fails does | [Built](a-view-that-read-afresh.patch), on the commit before this fix. It mended both expected failures, and failed `a_transaction_that_only_reads_creates_no_name`. The directory keeps a name for good, so looking players up would fill it and use up the asker's share of names. The API promises otherwise |
+| In the directory, under the name | Every such read is then a commit in several zones. The new partition must be born with any number of IDs, or ask the directory about each early one, which a cut-off zone cannot (P37). Not built |
+| For a view, in every part that has a partition, one after another | It is exact while one part exists. But an attempt cannot know that an earlier one met an absent name, so every view would take up to 32 commits and copies. Not built |
+| Refuse a read whose ID is older than the partition | That refuses the first attempt of any caller whose clock is a little behind (P28) |
+
+**A deleted partition** that views keep naming has the same choice. While it keeps their results it cannot retire (P73), since a tombstone has none. If it declines them, it is a name with no partition,
+and the next write makes their retries wrong (P24). We prefer the right answer. It retires one result time after the last such view.
 
 ## A kept result, and the fate `retry`
 

@@ -104,6 +104,14 @@ pub fn keeper(trade: &Trade, catalog: &Catalog) -> (usize, Option<Failure>) {
     other.map_or_else(|| (usual, Some(Failure::ResultsAbroad(confined.into()))), |it| (it, None))
 }
 
+/// The parts that may keep the result of a trade that only reads, if its `keeper` has no partition. The best is last.
+pub fn spare_keepers(trade: &Trade, keeper: usize, catalog: &Catalog) -> Vec<usize> {
+    let may_keep = |it: &usize| *it != keeper && confined_against(*it, trade, catalog).is_none();
+    let mut spares = Vec::from_iter((0..trade.parts.len()).filter(may_keep));
+    spares.sort_by_key(|it| rank(&trade.parts[*it], catalog));
+    spares
+}
+
 /// A keyspace whose values would leave its zones in the result that this part's partition keeps.
 fn confined_against<'a>(decider: usize, trade: &'a Trade, catalog: &Catalog) -> Option<&'a str> {
     let zones = |part: &TradePart| {

@@ -115,7 +115,17 @@ fn a_players_trade_is_not_refused_for_the_debt_of_its_own_first_part() {
 
 #[test]
 fn an_outcome_shows_nothing_of_a_keyspace_that_its_token_may_not_read() {
-    let cluster = TestCluster::running(1, &[]);
+    look_up_trades_with_a_narrow_token(&[]);
+}
+
+#[test]
+#[should_panic(expected = "\"failed_condition\":0")]
+fn open_bug_an_outcome_hides_another_keyspaces_failure_before_finalize_too() {
+    look_up_trades_with_a_narrow_token(&["--pretend-level", "4"]);
+}
+
+fn look_up_trades_with_a_narrow_token(node_args: &[&str]) {
+    let cluster = TestCluster::running(1, node_args);
     run(&cluster, 0, "edgeward keyspace create vault && edgeward put vault/ada card 4711-0815");
     let node = &cluster.topology().nodes().next().unwrap().client_address;
     let id = edgeward_client::RequestId::generate().to_string();

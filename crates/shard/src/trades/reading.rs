@@ -10,7 +10,7 @@ use edgeward_schema::{Answer, Failure, Operation, Trade};
 use edgeward_store::{ActionResult, RequestId, Version, Written};
 
 use super::attempt::Attempt;
-use super::errand::{Errand, NO_PART, Progress};
+use super::errand::{Errand, Progress};
 use super::keeping::Keeping;
 use super::room::read_bytes;
 
@@ -71,9 +71,8 @@ impl Reading {
         result: Result<Answer, Failure>,
         errand: &mut Errand,
     ) -> Progress {
-        match &self.keeping {
-            Some(it) if part == Some(NO_PART as u8) => it.on_answer(&self.trade, result, errand),
-            Some(_) => Progress::Waiting,
+        match &mut self.keeping {
+            Some(it) => it.on_answer((&self.trade, part), result, errand),
             None => match self.on_read(part, result, errand) {
                 Progress::Done(Ok(read)) if errand.is_awaited() => {
                     (self.attempt, self.held_results, self.parts) = Default::default();

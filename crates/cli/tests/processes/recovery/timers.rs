@@ -46,7 +46,16 @@ async fn paid_and_waiting(it: &Partition) -> (String, u64) {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_caller_whose_clock_is_behind_waits_the_whole_delay_and_its_retry_sets_no_other() {
-    let cluster = TestCluster::running(1, &[]);
+    set_timers_by_a_slow_clock(TestCluster::running(1, &[])).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "is early")]
+async fn open_bug_such_a_caller_waits_the_whole_delay_before_finalize_too() {
+    set_timers_by_a_slow_clock(TestCluster::running(1, &["--pretend-level", "4"])).await;
+}
+
+async fn set_timers_by_a_slow_clock(cluster: TestCluster) {
     let (client, began_ms) = (cluster.client().await, edgeward_backup::unix_ms());
     let [ada, bob, bank] = ["ada", "bob", "bank"].map(|it| client.partition("local", it));
     let [write, trade, issue] = [1, 2, 3].map(|it| RequestId::at(began_ms - 50_000, it));

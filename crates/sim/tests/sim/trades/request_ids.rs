@@ -126,14 +126,37 @@ fn such_results_leave_most_of_the_budget_to_writes_and_no_view_is_refused() -> R
 }
 
 #[test]
+fn the_retry_of_a_view_whose_decider_has_no_partition_gets_the_first_result()
+-> Result<(), Violation> {
+    let mut market = Market::open()?;
+    let (ada, bob) = (market.ada.clone(), market.bob.clone());
+    let [aaron, abel, zoe] =
+        ["aaron", "abel", "zoe"].map(|it| Address::new(ada.keyspace().clone(), it.into()));
+    let forms = [&[&abel, &bob][..], &[&zoe, &bob, &abel, &ada, &aaron], &[&abel, &zoe], &[&abel]];
+    let views = forms.map(|all| {
+        market
+            .cluster
+            .draw_trade(COORDINATOR, &Vec::from_iter(all.iter().map(|it| (*it, get_gold()))))
+    });
+    let (firsts, payment) = (views.clone().map(|it| read_by(market.ask(it))), market.payment(1));
+    assert_eq!(firsts, [&["0"][..], &["0", "100"], &[], &[]]);
+    market.ask(payment)?.expect("it is calm");
+    assert_eq!(views.map(|it| read_by(market.cluster.ask_as(None, NodeId(3), &ada, it))), firsts);
+    for name in [aaron, abel, zoe] {
+        assert!(market.is_absent(&name)?);
+    }
+    Ok(())
+}
+
+#[test]
 #[should_panic(expected = "the retry has read afresh")]
-fn open_bug_the_retry_of_a_view_whose_decider_has_no_partition_reads_afresh() {
+fn open_bug_the_retry_of_a_view_whose_decider_has_since_been_created_reads_afresh() {
     let mut market = Market::open().unwrap();
     let abel = Address::new(market.ada.keyspace().clone(), "abel".into());
-    let parts = [(&abel, get_gold()), (&market.bob, get_gold())];
-    let (view, payment) = (market.cluster.draw_trade(COORDINATOR, &parts), market.payment(1));
+    let view =
+        market.cluster.draw_trade(COORDINATOR, &[(&abel, get_gold()), (&market.bob, get_gold())]);
     let first = read_by(market.ask(view.clone()));
-    market.ask(payment).unwrap().unwrap();
+    market.write(0, &abel, &Write::Transaction(add("gold", 1))).unwrap().unwrap();
     assert_eq!(read_by(market.ask(view)), first, "the retry has read afresh");
 }
 
