@@ -48,6 +48,12 @@ was confirmed before the attempt that arrives was made. The ID's time tells noth
 **A deleted partition** that views keep naming has the same choice. While it keeps their results it cannot retire (P73), since a tombstone has none. If it declines them, it is a name with no partition,
 and the next write makes their retries wrong (P24). We prefer the right answer. It retires one result time after the last such view.
 
+## A retry that a part refused
+
+A tester found that the retry of a view failed as `finished` once a match that it had read was over, although its result was kept. It read every part first, and gave up at any failure.
+An attempt that is refused now looks its ID up in every part that may have kept a result, and asks the best that has one. If none has, the refusal stands, and nothing is stored.
+The test is `the_retry_of_a_view_gets_the_first_result_although_a_part_now_refuses`. A refused view takes one more round of reads, and fails retryably if one of those parts is out of reach.
+
 ## A kept result, and the fate `retry`
 
 A tester found that in the fix. A view whose time ran out during the commit that kept it failed as if it had left nothing (P25), and its retry got values from before a later write.

@@ -2,40 +2,55 @@
 //!
 //! **The rule: such a trade is answered with the result that its decider keeps, which is the first to get there.**
 //! A decider that has no partition is given none, and the first in rank of the parts that have one takes its place.
+//! An attempt that a part refuses looks for that result in all of those, and leaves none.
 //! A trade is never refused for that result's sake. If there is no partition or no room for it, each attempt gives what it has read.
 
 use edgeward_schema::trade;
 use edgeward_schema::{Answer, Failure, Fate, Operation, Trade, TradePart};
 use edgeward_store::limits::{MAX_HELD_READ_BYTES, MAX_REMEMBERED_READ_BYTES, MAX_TRADE_PARTS};
-use edgeward_store::{Body, Decision, Prepared, Rejection, TradeStep, Verdict, Written};
+use edgeward_store::{
+    Body, Decision, Finding, Found, Prepared, Rejection, TradeStep, Verdict, Written,
+};
 use edgeward_topology::NodeId;
 
 use super::errand::{Errand, NO_PART, Progress};
+use super::locating::lookup;
 
 const NO_ROOM: Verdict =
     Verdict::Refused(Rejection::ResultsFull { limit: MAX_REMEMBERED_READ_BYTES });
 
-/// Added to a part's number in the label of a `Locate`, which is then told from a late read's.
-const LOCATING: usize = MAX_TRADE_PARTS;
+/// Added to a part's number in the label of a search's question, which is then told from a late read's.
+const SEARCHING: usize = MAX_TRADE_PARTS;
+
+type Reply = Result<Written, Failure>;
+/// A part's number, and once it has answered, whether it is the kind that is searched for.
+type Candidate = (usize, Option<Result<bool, Failure>>);
 
 pub(super) struct Keeping {
     keeper: usize,
-    /// What this attempt has read.
-    own: Written,
-    /// Once the decider has proved absent, the parts that could take its place, and what each has said. The best is last.
-    spares: Option<Vec<(usize, Option<Result<(), Failure>>)>>,
+    /// What this attempt has read, or why it never can.
+    own: Reply,
+    /// Once it searches for another keeper, the parts that it has asked. The best is last.
+    search: Option<Vec<Candidate>>,
 }
 
 impl Keeping {
-    /// Gives the result back if it is not to be kept.
-    pub(super) fn begin(trade: &Trade, own: Written, errand: &mut Errand) -> Result<Self, Written> {
+    /// Gives the reply back if no result is kept for such a trade.
+    pub(super) fn begin(trade: &Trade, own: Reply, errand: &mut Errand) -> Result<Self, Reply> {
         let catalog = errand.view().catalog();
         let (keeper, objection) = trade::keeper(trade, catalog);
         if !trade.has_own_id || objection.is_some() || !catalog.level.keeps_views() {
             return Err(own);
         }
-        let this = Self { keeper, own, spares: None };
-        this.ask(trade, this.verdict(trade, errand), errand);
+        let mut this = Self { keeper, own, search: None };
+        match &this.own {
+            Ok(_) => this.ask(trade, this.verdict(trade, errand), errand),
+            Err(failure) if failure.fate() == Fate::Refused => {
+                let all = [trade::spare_keepers(trade, keeper, catalog), vec![keeper]].concat();
+                this.search(trade, (all, lookup(trade)), errand);
+            }
+            Err(_) => return Err(this.own),
+        }
         Ok(this)
     }
 
@@ -45,19 +60,26 @@ impl Keeping {
         result: Result<Answer, Failure>,
         errand: &mut Errand,
     ) -> Progress {
-        match label.map(usize::from) {
-            Some(NO_PART) => self.on_kept(trade, result, errand),
-            Some(label @ LOCATING..) => {
-                let Some(spare) =
-                    self.spares.iter_mut().flatten().find(|it| it.0 == label - LOCATING)
-                else {
-                    return Progress::Waiting;
-                };
-                spare.1 = Some(result.map(drop));
-                self.ask_best_spare(trade, errand)
-            }
-            _ => Progress::Waiting,
+        let label = label.map(usize::from);
+        if label == Some(NO_PART) {
+            return self.on_kept(trade, result, errand);
         }
+        let mut asked = self.search.iter_mut().flatten();
+        let Some((_, said)) = asked.find(|it| Some(SEARCHING + it.0) == label) else {
+            return Progress::Waiting;
+        };
+        *said = Some(match result {
+            Ok(Answer::Found(Found { finding: Finding::Outcome(it), .. })) => Ok(it.is_some()),
+            Ok(_) => Ok(true),
+            Err(failure @ Failure::Rejected(Rejection::Sealed)) => Err(failure),
+            Err(failure)
+                if matches!(failure, Failure::Rejected(_)) || failure.fate() == Fate::Refused =>
+            {
+                Ok(false)
+            }
+            Err(failure) => Err(failure),
+        });
+        self.ask_best(trade, errand)
     }
 
     fn on_kept(
@@ -78,43 +100,53 @@ impl Keeping {
                 self.ask(trade, NO_ROOM, errand);
                 return Progress::Waiting;
             }
-            Err(Failure::NoSuchPartition) if self.spares.is_none() && errand.is_awaited() => {
+            Err(Failure::NoSuchPartition) if self.search.is_none() && errand.is_awaited() => {
                 let spares = trade::spare_keepers(trade, self.keeper, errand.view().catalog());
-                for &number in &spares {
-                    errand.ask(Some(LOCATING + number), &visit(trade, number), Operation::Locate);
-                }
-                self.spares = Some(spares.into_iter().map(|it| (it, None)).collect());
-                return self.ask_best_spare(trade, errand);
+                self.search(trade, (spares, Operation::Locate), errand);
+                return self.ask_best(trade, errand);
             }
             Err(failure @ Failure::Rejected(RequestIdReused)) => Err(failure),
             Err(
                 Failure::Rejected(MadeByAnother | RequestIdExpired | Sealed)
                 | Failure::RequestIdFromFuture,
-            ) => Ok(self.own.clone()),
-            Err(failure) if failure.fate() == Fate::Refused => Ok(self.own.clone()),
+            ) => self.own.clone(),
+            Err(failure) if failure.fate() == Fate::Refused => self.own.clone(),
             Err(failure) => Err(failure),
         })
     }
 
-    fn ask_best_spare(&mut self, trade: &Trade, errand: &mut Errand) -> Progress {
-        let spares = self.spares.get_or_insert_default();
-        while let Some((number, Some(located))) = spares.pop_if(|it| it.1.is_some()) {
-            match located {
+    fn search(
+        &mut self,
+        trade: &Trade,
+        (parts, question): (Vec<usize>, Operation),
+        errand: &mut Errand,
+    ) {
+        for &number in &parts {
+            errand.ask(Some(SEARCHING + number), &visit(trade, number), question.clone());
+        }
+        self.search = Some(parts.into_iter().map(|it| (it, None)).collect());
+    }
+
+    fn ask_best(&mut self, trade: &Trade, errand: &mut Errand) -> Progress {
+        let asked = self.search.get_or_insert_default();
+        while let Some((number, Some(said))) = asked.pop_if(|it| it.1.is_some()) {
+            match said {
                 _ if !errand.is_awaited() => return Progress::Again,
-                Err(failure) if failure.fate() == Fate::Refused => {}
                 Err(failure) => return Progress::Done(Err(failure)),
-                Ok(()) => {
-                    (self.keeper, *spares) = (number, Vec::new());
+                Ok(false) => {}
+                Ok(true) => {
+                    (self.keeper, *asked) = (number, Vec::new());
                     self.ask(trade, self.verdict(trade, errand), errand);
                     return Progress::Waiting;
                 }
             }
         }
-        if spares.is_empty() { Progress::Done(Ok(self.own.clone())) } else { Progress::Waiting }
+        if asked.is_empty() { Progress::Done(self.own.clone()) } else { Progress::Waiting }
     }
 
     fn verdict(&self, trade: &Trade, errand: &Errand) -> Verdict {
-        let Self { keeper, ref own, .. } = *self;
+        // Only a write can tell whether the result that was found is this trade's.
+        let Self { keeper, own: Ok(ref own), .. } = *self else { return NO_ROOM };
         match own.failed_condition {
             Some(number) => trade::failed(trade, keeper, number, errand.view().catalog().level),
             None if own.read_bytes() > MAX_HELD_READ_BYTES => NO_ROOM,

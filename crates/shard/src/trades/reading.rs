@@ -74,11 +74,11 @@ impl Reading {
         match &mut self.keeping {
             Some(it) => it.on_answer((&self.trade, part), result, errand),
             None => match self.on_read(part, result, errand) {
-                Progress::Done(Ok(read)) if errand.is_awaited() => {
+                Progress::Done(read) if errand.is_awaited() => {
                     (self.attempt, self.held_results, self.parts) = Default::default();
                     match Keeping::begin(&self.trade, read, errand) {
                         Ok(keeping) => self.keeping = Some(keeping),
-                        Err(read) => return Progress::Done(Ok(read)),
+                        Err(read) => return Progress::Done(read),
                     }
                     Progress::Waiting
                 }

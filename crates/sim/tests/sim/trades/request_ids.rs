@@ -149,6 +149,26 @@ fn the_retry_of_a_view_whose_decider_has_no_partition_gets_the_first_result()
 }
 
 #[test]
+fn the_retry_of_a_view_gets_the_first_result_although_a_part_now_refuses() -> Result<(), Violation>
+{
+    let mut market = Market::open()?;
+    let game = market.cluster.issue(Tolerance::LOCAL, NodeId(3), 60_000)?;
+    let (ada, game) = (market.ada.clone(), market.cluster.address(game).clone());
+    let abel = Address::new(ada.keyspace().clone(), "abel".into());
+    let forms = [&[&ada, &game][..], &[&game], &[&abel, &game], &[&ada, &game]];
+    let [views @ .., unsent] = forms.map(|all| {
+        market
+            .cluster
+            .draw_trade(COORDINATOR, &Vec::from_iter(all.iter().map(|it| (*it, get_gold()))))
+    });
+    let firsts = views.clone().map(|it| read_by(market.ask(it)));
+    market.write(0, &game, &Write::DeletePartition)?.expect("it is calm");
+    assert_eq!(views.map(|it| read_by(market.ask(it))), firsts);
+    assert_eq!(market.ask(unsent)?, Err(Failure::Rejected(Rejection::Finished)));
+    Ok(())
+}
+
+#[test]
 #[should_panic(expected = "the retry has read afresh")]
 fn open_bug_the_retry_of_a_view_whose_decider_has_since_been_created_reads_afresh() {
     let mut market = Market::open().unwrap();
