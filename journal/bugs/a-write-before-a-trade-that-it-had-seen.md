@@ -24,6 +24,16 @@ A trade is a write too. It waits at its `Locate`, or at its only preparation, so
 H gets the same messages in both. The part must come before that write in the first, and after it in the second, so no choice of versions is right in both, even with gaps.
 Refusing in both stops a `local` partition for another zone's outage (P34, P37). Hiding D's part until H has its version does the same to D's keys and watchers.
 
+**In a line.** A tester found that this reaches trades whose own deciders are well. Forty sales were decided and seen, and stood behind one whose decider's zone was frozen, so a write passed them all.
+Their versions follow that one's, and leave no gap (P17). So none of them has a version until its fate is known, and nor has a write that follows them. In one history the writer has seen them, and in the other not, and the shop cannot tell.
+Refusing in both stops a whole shop for the zone of one buyer. Deciding each sale only after those ahead would end it, and would sell one at a time again. So it stays open, with an expected failure in `trades::order`.
+
+**Slow disks.** The same tester needed no outage, only a zone whose syncs took 600 to 900 ms: an inquiry then outlasts its second. It now has three more of the slowest zone's syncs, up to two seconds.
+Without that bound, a zone whose disks have stalled would keep writes for half a minute. With it they can wait four or five seconds, in place of two or three, and an attempt with less time fails as `contended`.
+That alone left 15 and 6 changes out of order in the tester's runs of a minute. A trace showed lines whose commits had all come, and which the holder's own slow log took seconds to apply, since repeated commits break their chain.
+So a hold has its time anew when its end comes, if those of all earlier holds have come too, up to an age of ten seconds. Three runs then had none of 15,158 out of order.
+We also guessed that a dead coordinator's sale could be inquired about too late for those behind it. Forty timings did not show that, so nothing was changed for it.
+
 **Tests.** `trades::order`, and the expected failure `trades::neighbours::open_bug_a_write_that_follows…`.
 
 **The model.** [`order`](../../crates/schema/tests/trades/order.rs) came after the fix. Three writes and trades race in three partitions, with keys apart, shared or in a line, beside probes, inquiries and an election.

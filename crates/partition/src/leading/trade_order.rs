@@ -8,7 +8,7 @@
 
 use std::time::Duration;
 
-use edgeward_cluster::{Instant, ms};
+use edgeward_cluster::{Instant, View, ms, zone_disks};
 use edgeward_schema::{Failure, Operation};
 use edgeward_store::{Claims, Command, Manner, RequestId, State};
 
@@ -25,6 +25,10 @@ const PROBED_WITHIN: Duration = ms(500);
 const INQUIRE_AFTER: Duration = ms(1000);
 /// A decider that takes longer to end the hold is out of reach. A failover fits in the two.
 const ANSWER_WITHIN: Duration = ms(1000);
+/// While some zone's disks are slow it has a few syncs longer, up to this. A write then still fits its default timeout.
+const MOST_FOR_DISKS: Duration = ms(2000);
+/// A hold whose end is on its way through this partition's own log is awaited up to this age.
+const ENDING_UNTIL: Duration = ms(10_000);
 /// More inherited slots than these are waited for, and not searched for preparations.
 const MOST_SEARCHED: usize = 256;
 
@@ -53,7 +57,10 @@ struct Seen {
     probed_at: Option<Instant>,
     /// No request that had come by then can have seen the trade.
     undecided_at: Option<Instant>,
-    inquired_at: Option<Instant>,
+    /// It is set by the first inquiry.
+    awaited_until: Option<Instant>,
+    /// Whether its commit or release has come here.
+    is_ending: bool,
 }
 
 /// What a hold's decider is asked.
@@ -65,11 +72,19 @@ pub(super) enum Question {
 
 impl Seen {
     fn new((attempt, may_write): (RequestId, bool), at: Instant) -> Self {
-        Self { attempt, may_write, at, probed_at: None, undecided_at: None, inquired_at: None }
+        Self {
+            attempt,
+            may_write,
+            at,
+            probed_at: None,
+            undecided_at: None,
+            awaited_until: None,
+            is_ending: false,
+        }
     }
 
     fn is_awaited(&self, now: Instant) -> bool {
-        self.may_write && self.inquired_at.is_none_or(|at| now < at + ANSWER_WITHIN)
+        self.may_write && self.awaited_until.is_none_or(|at| now < at)
     }
 
     fn holds_up(&self, came_at: Instant, now: Instant) -> bool {
@@ -78,8 +93,8 @@ impl Seen {
 
     /// When it is next to be acted on, and with which question. With none, it is then awaited no longer.
     fn next_step(&self) -> (Instant, Option<Question>) {
-        match (self.inquired_at, self.probed_at) {
-            (Some(at), _) => (at + ANSWER_WITHIN, None),
+        match (self.awaited_until, self.probed_at) {
+            (Some(at), _) => (at, None),
             (None, None) => (self.at + PROBE_AFTER, Some(Question::Probe)),
             (None, Some(at)) => {
                 ((self.at + INQUIRE_AFTER).max(at + PROBED_WITHIN), Some(Question::Inquiry))
@@ -144,13 +159,25 @@ impl TradeOrder {
         })
     }
 
-    pub(super) fn on_asked(&mut self, asked: impl Fn(RequestId) -> Option<Question>, now: Instant) {
+    pub(super) fn on_asked(&mut self, asked: impl Fn(RequestId) -> Option<Question>, view: View) {
+        let (now, until) = (view.now(), answer_by(view));
         for hold in &mut self.holds {
             match asked(hold.attempt) {
                 Some(Question::Probe) => hold.probed_at = Some(now),
-                Some(Question::Inquiry) => _ = hold.inquired_at.get_or_insert(now),
+                Some(Question::Inquiry) => _ = hold.awaited_until.get_or_insert(until),
                 None => {}
             }
+        }
+    }
+
+    /// Once the ends of a hold and of all before it have come, it waits for no decider, and has its time anew.
+    pub(super) fn on_ending(&mut self, attempt: RequestId, view: View) {
+        let Some(place) = self.holds.iter().position(|it| it.attempt == attempt) else { return };
+        let (earlier, [hold, ..]) = self.holds.split_at_mut(place) else { return };
+        hold.is_ending = true;
+        if hold.awaited_until.is_some() && earlier.iter().all(|it| it.is_ending) {
+            hold.awaited_until =
+                hold.awaited_until.max(Some(answer_by(view).min(hold.at + ENDING_UNTIL)));
         }
     }
 
@@ -202,6 +229,10 @@ impl TradeOrder {
     fn set_timer(&self, env: &mut Env) {
         self.awaited(env.now()).map(|it| it.next_step().0).min().inspect(|at| env.wake(*at));
     }
+}
+
+fn answer_by(view: View) -> Instant {
+    view.now() + ANSWER_WITHIN + MOST_FOR_DISKS.min(zone_disks(view).sync_wait() * 3)
 }
 
 /// Whether it makes a version or comes before a trade that does, and holds nothing while it waits.

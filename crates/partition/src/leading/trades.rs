@@ -50,7 +50,7 @@ impl Open {
             self.stuck.insert(attempt);
             env.push(Effect::Settle(Box::new(leftover)));
         }
-        self.order.on_asked(|it| self.stuck.contains(&it).then_some(Question::Inquiry), env.now());
+        self.order.on_asked(|it| self.stuck.contains(&it).then_some(Question::Inquiry), env.view());
         self.suspects = state.unsettled().map(|(attempt, _)| attempt).collect();
     }
 
@@ -70,7 +70,7 @@ impl Open {
                 _ => {}
             }
         }
-        self.order.on_asked(|it| overdue.get(&it).copied(), env.now());
+        self.order.on_asked(|it| overdue.get(&it).copied(), env.view());
         self.order.on_timer(env);
     }
 
@@ -157,6 +157,7 @@ impl Trades {
         let Some(state) = state else { return Ok(false) };
         if let Operation::Write { id, body } = operation {
             if let Some(is_commit) = body.ends_hold() {
+                open.order.on_ending(*id, env.view());
                 return Ok(open.lines.keep((key, *id), is_commit, state, env));
             }
             if body.prepares_trade()

@@ -1,5 +1,7 @@
 //! The version of a write that follows a look at one part of a trade.
 
+use bytes::Bytes;
+
 use super::endings::steps;
 use super::*;
 
@@ -127,4 +129,68 @@ fn holds_that_overlap_for_ever_keep_a_write_only_for_one_trades_time() -> Result
     }
     assert!(matches!(gem.and_then(|it| market.cluster.answer_to(it)), Some(Ok(_))));
     Ok(())
+}
+
+/// Buyers in the first and third zones stand in Bob's line, and those of the third meet `harm` after so long. A client then sees
+/// which of the first have bought, and writes to the shop. Returns how many of those sales have later versions than its write.
+fn sales_passed(after_ms: u64, harm: impl Fn(&mut Cluster)) -> Result<usize, Violation> {
+    let mut market = Market::open()?;
+    let (shop, mut near) = (market.bob.clone(), Vec::new());
+    let leaders = [0, 6].into_iter().cycle().take(after_ms as usize / 5 + 40);
+    let buyers =
+        leaders.enumerate().map(|(number, node)| market.join(&format!("a-buyer-{number}"), node));
+    let buyers: Vec<_> = buyers.collect::<Result<_, _>>()?;
+    for (number, buyer) in buyers.iter().enumerate() {
+        if number as u64 == after_ms / 5 {
+            harm(&mut market.cluster);
+        }
+        let (key, mut sale) = (Bytes::from(format!("sale{number}")), add("gold", 1));
+        sale.actions.push(Action::Put { key: key.clone(), value: "1".into(), ttl_ms: None });
+        let via = [NodeId(0), NodeId(7)][number % 2];
+        let trade = market.cluster.draw_trade(via, &[(&shop, sale), (buyer, add("gems", 1))]);
+        market.cluster.begin_asking(None, via, buyer, trade);
+        near.extend((number % 2 == 0).then_some((buyer, key)));
+        market.cluster.wait(5)?;
+    }
+    let get = |key| Operation::Read(Read::Get { key });
+    let version = |answer: Option<&Result<Answer, Failure>>| match answer {
+        Some(Ok(Answer::Found(Found { finding: Finding::Item(Some(it)), .. }))) => Some(it.version),
+        _ => None,
+    };
+    let look =
+        |it: &(&Address, _)| market.cluster.begin_asking(None, NodeId(0), it.0, get("gems".into()));
+    let looks = Vec::from_iter(near.iter().map(look));
+    market.cluster.wait(300)?;
+    let seen =
+        near.into_iter().zip(looks).filter(|it| version(market.cluster.answer_to(it.1)).is_some());
+    let seen = Vec::from_iter(seen.map(|((_, key), _)| key));
+    assert!(seen.len() > 20);
+    // One attempt's time is shorter than the wait for slow disks.
+    if let Err(failure) = market.write(0, &shop, &Write::Transaction(add("gems", 1)))? {
+        assert_eq!(failure, Failure::Contended);
+        market.give_bob_a_gem()?;
+    }
+    market.cluster.heal();
+    market.cluster.wait(10_000)?;
+    let (note, mut passed) = (market.bobs_version("gems")?, 0);
+    for key in seen {
+        let sale = market.cluster.ask_as(None, NodeId(3), &shop, get(key))?;
+        passed += usize::from(version(Some(&sale)).expect("it has applied") > note);
+    }
+    Ok(passed)
+}
+
+#[test]
+fn a_write_follows_sales_that_stand_behind_one_whose_decider_has_slow_disks()
+-> Result<(), Violation> {
+    let stall = |it: &mut Cluster| it.inflict_for(Harm::StalledLog.on(it.zone(ZoneId(2))), 2500);
+    assert_eq!(sales_passed(600, stall)?, 0);
+    Ok(())
+}
+
+#[test]
+#[should_panic(expected = "the write came first")]
+fn open_bug_so_it_does_if_that_ones_decider_is_out_of_reach() {
+    let passed = sales_passed(600, |it| it.isolate(it.zone(ZoneId(2)))).unwrap();
+    assert_eq!(passed, 0, "the write came first");
 }
