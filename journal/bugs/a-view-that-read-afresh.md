@@ -54,6 +54,11 @@ A tester found that the retry of a view failed as `finished` once a match that i
 An attempt that is refused now looks its ID up in every part that may have kept a result, and asks the best that has one. If none has, the refusal stands, and nothing is stored.
 The test is `the_retry_of_a_view_gets_the_first_result_although_a_part_now_refuses`. A refused view takes one more round of reads, and fails retryably if one of those parts is out of reach.
 
+## An outcome that called it rejected
+
+The same tester asked for the `Outcome` of a view that had succeeded, and whose result had no room. It said `results_full`, which was only the note that stood in that result's place.
+The note is now a holder's mark, of which a lookup says that there is no result. `such_results_leave_most_of_the_budget…` checks that, and it costs nothing.
+
 ## A kept result, and the fate `retry`
 
 A tester found that in the fix. A view whose time ran out during the commit that kept it failed as if it had left nothing (P25), and its retry got values from before a later write.

@@ -7,7 +7,7 @@
 
 use edgeward_schema::trade;
 use edgeward_schema::{Answer, Failure, Fate, Operation, Trade, TradePart};
-use edgeward_store::limits::{MAX_HELD_READ_BYTES, MAX_REMEMBERED_READ_BYTES, MAX_TRADE_PARTS};
+use edgeward_store::limits::{MAX_HELD_READ_BYTES, MAX_TRADE_PARTS};
 use edgeward_store::{
     Body, Decision, Finding, Found, Prepared, Rejection, TradeStep, Verdict, Written,
 };
@@ -16,8 +16,8 @@ use edgeward_topology::NodeId;
 use super::errand::{Errand, NO_PART, Progress};
 use super::locating::lookup;
 
-const NO_ROOM: Verdict =
-    Verdict::Refused(Rejection::ResultsFull { limit: MAX_REMEMBERED_READ_BYTES });
+/// It uses the ID up as a holder's mark does, so that a lookup finds no result and no rejection.
+const UNKEPT: Verdict = Verdict::Refused(Rejection::OtherDecider);
 
 /// Added to a part's number in the label of a search's question, which is then told from a late read's.
 const SEARCHING: usize = MAX_TRADE_PARTS;
@@ -88,7 +88,7 @@ impl Keeping {
         result: Result<Answer, Failure>,
         errand: &mut Errand,
     ) -> Progress {
-        use Rejection::{MadeByAnother, RequestIdExpired, RequestIdReused, Sealed};
+        use Rejection::{MadeByAnother, OtherDecider, RequestIdExpired, RequestIdReused, Sealed};
         if result.as_ref().is_err_and(|it| it.fate() != Fate::Unknown) {
             errand.set_in_doubt(false);
         }
@@ -97,7 +97,7 @@ impl Keeping {
             Ok(other) => unreachable!("a write was answered with {other:?}"),
             // An earlier attempt may have found room.
             Err(Failure::NoRoom) if errand.is_awaited() => {
-                self.ask(trade, NO_ROOM, errand);
+                self.ask(trade, UNKEPT, errand);
                 return Progress::Waiting;
             }
             Err(Failure::NoSuchPartition) if self.search.is_none() && errand.is_awaited() => {
@@ -107,7 +107,7 @@ impl Keeping {
             }
             Err(failure @ Failure::Rejected(RequestIdReused)) => Err(failure),
             Err(
-                Failure::Rejected(MadeByAnother | RequestIdExpired | Sealed)
+                Failure::Rejected(MadeByAnother | OtherDecider | RequestIdExpired | Sealed)
                 | Failure::RequestIdFromFuture,
             ) => self.own.clone(),
             Err(failure) if failure.fate() == Fate::Refused => self.own.clone(),
@@ -146,10 +146,10 @@ impl Keeping {
 
     fn verdict(&self, trade: &Trade, errand: &Errand) -> Verdict {
         // Only a write can tell whether the result that was found is this trade's.
-        let Self { keeper, own: Ok(ref own), .. } = *self else { return NO_ROOM };
+        let Self { keeper, own: Ok(ref own), .. } = *self else { return UNKEPT };
         match own.failed_condition {
             Some(number) => trade::failed(trade, keeper, number, errand.view().catalog().level),
-            None if own.read_bytes() > MAX_HELD_READ_BYTES => NO_ROOM,
+            None if own.read_bytes() > MAX_HELD_READ_BYTES => UNKEPT,
             None => {
                 let has_gets = |it: usize| trade.parts[it].body.shows_values();
                 let results_after = Vec::from_iter(trade::keyspaces_shown(trade, keeper, has_gets));

@@ -120,6 +120,14 @@ fn such_results_leave_most_of_the_budget_to_writes_and_no_view_is_refused() -> R
     let firsts = views.clone().map(|view| read_by(market.ask(view)));
     market.write(3, &bob, &hoard(b'2'))?.expect("it is calm");
     assert!(read_by(market.ask(views[0].clone())) == firsts[0]);
+    let [.., mut last] = views;
+    let lookup = Operation::Read(Read::Outcome(*id_of(&mut last)));
+    let found = market.cluster.ask_as(None, NodeId(0), &ada, lookup)?;
+    assert!(
+        matches!(found, Ok(Answer::Found(Found { finding: Finding::Outcome(None), .. }))),
+        "{found:?}"
+    );
+    assert!(read_by(market.ask(last))[1].starts_with('2'));
     let place = market.cluster.ask_as(None, NodeId(0), &ada, Operation::Locate)?;
     assert!(matches!(place, Ok(Answer::Located(it)) if it.result_bytes < 17 << 20));
     Ok(())
