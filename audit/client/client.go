@@ -30,6 +30,8 @@ type Node struct {
 	Conn     *grpc.ClientConn
 	token    string
 	observes bool
+	// Tradeless is locked while the node runs a release that has no trades. Each trade holds it for reading.
+	Tradeless sync.RWMutex
 
 	address       string
 	web, upgrades *http.Client

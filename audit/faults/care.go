@@ -15,6 +15,7 @@ import (
 	"path/filepath"
 	"strconv"
 	"strings"
+	"sync"
 	"syscall"
 	"time"
 
@@ -166,14 +167,53 @@ func (d *Director) wrongDisks() {
 	d.requireUntouched(d.Cluster.Binary, id, d.Cluster.Data(owner), "another node's folder")
 }
 
-// otherRelease starts the last release, which lacks the cluster's level, on a node's folder and then on an empty one.
-// It must exit both times and say why. This release must then open both disks.
+// otherRelease starts a release with other formats on a node's folder, and then on an empty one. Its peers must
+// refuse it, and this release must open the disk that it made.
 func (d *Director) otherRelease() {
 	zone := d.zone()
 	id, folder := d.leader(zone), d.Cluster.Path(fmt.Sprint("other-release-", d.Played[d.scene]))
 	d.say("node %d", id)
+	d.kill(id)
+	d.requireUntouched(d.Cluster.OtherRelease, id, d.Cluster.Data(id), "a disk of this release")
+	refusals := func() (count float64) {
+		for _, peer := range without(d.Cluster.Zones[zone], id) {
+			count += d.metric(peer, "edgeward_refused_peers_total")
+		}
+		return count
+	}
+	before := refusals()
+	d.Load.Nodes[id].Tradeless.Lock()
+	ctx, stop := context.WithCancel(context.Background())
+	var odd sync.WaitGroup
+	odd.Go(func() { d.Cluster.Try(ctx, d.Cluster.OtherRelease, id, folder) })
+	refused := load.Eventually(func() bool { return refusals() > before })
+	d.survive(id)
+	heard := d.unheard(id) != nil
+	d.Verdict.Require(check.WrongDisks, refused && !heard, "n%d ran another release (refusals counted: %v, taken for up: %v)", id, refused, heard)
+	stop()
+	odd.Wait()
+	d.Load.Nodes[id].Tradeless.Unlock()
+	// The disk that it made must open once it is tied. It is a new one, so it is refilled, and then it is needed.
+	cluster.Copy(folder, d.Cluster.Data(id))
+	_, err := d.Cluster.Command("disk", "tie", "--data", d.Cluster.Data(id))
+	check.Done(d.Verdict, check.WrongDisks, err)
+	if d.disks.Harm(id); !d.mend() {
+		return
+	}
+	d.Verdict.Require(check.WrongDisks, d.metric(id, "edgeward_disks_set_aside_total") == 0, "n%d set the disk of the other release aside", id)
+	neighbour := load.Pick(d.RNG, without(d.Cluster.Zones[zone], id))
+	d.kill(neighbour)
+	d.survive(neighbour)
+}
+
+// lastRelease starts the last release, which lacks the cluster's level, on a node's folder and then on an empty one.
+// It must exit both times and say why. This release must then open both disks.
+func (d *Director) lastRelease() {
+	zone := d.zone()
+	id, folder := d.leader(zone), d.Cluster.Path(fmt.Sprint("last-release-", d.Played[d.scene]))
+	d.say("node %d", id)
 	refuse := func(folder, what, advice string) {
-		said := d.requireRefusal(d.Cluster.OtherRelease, id, folder, what)
+		said := d.requireRefusal(d.Cluster.LastRelease, id, folder, what)
 		d.Verdict.Require(check.WrongDisks, strings.Contains(said, advice), "on %s, n%d did not say what to do: %s", what, id, said)
 	}
 	// It opens a disk before it meets the level, which is a known issue. So it would tidy up after a kill.
@@ -201,7 +241,7 @@ func (d *Director) otherRelease() {
 	if d.disks.Harm(id); !d.mend() {
 		return
 	}
-	d.Verdict.Require(check.WrongDisks, d.metric(id, "edgeward_disks_set_aside_total") == 0, "n%d set the disk of the other release aside", id)
+	d.Verdict.Require(check.WrongDisks, d.metric(id, "edgeward_disks_set_aside_total") == 0, "n%d set the disk of the last release aside", id)
 	neighbour := load.Pick(d.RNG, without(d.Cluster.Zones[zone], id))
 	d.kill(neighbour)
 	d.survive(neighbour)

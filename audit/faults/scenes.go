@@ -127,6 +127,8 @@ var namedOnly = []scene{
 	{"old-zone", (*Director).oldZone},
 	// With -other-release.
 	{"other-release", (*Director).otherRelease},
+	// With -last-release.
+	{"last-release", (*Director).lastRelease},
 	// With -same-formats.
 	{"mixed-releases", (*Director).mixedReleases},
 	// With a node to spare in the first zone.

@@ -74,7 +74,8 @@ func (b *bank) deal(rng *rand.Rand) {
 	ways := []func(*client.Node, *pb.Call) *record.Attempt{(*client.Node).Unary, (*client.Node).Streamed, (*client.Node).Socketed, (*client.Node).JSON}
 	for range 1 + rng.IntN(4) {
 		call := &pb.Call{TimeoutMs: load.Pick(rng, []uint32{60, 2000, 2000}), Request: &pb.Call_Trade{Trade: request}}
-		attempt := load.Pick(rng, ways)(load.Pick(rng, b.Nodes), call)
+		way := load.Pick(rng, ways)
+		attempt := b.Through(rng.IntN(len(b.Nodes)), way)(call)
 		if deal.Receipt != "" && attempt.Reply.GetWrite().GetApplied() && !slices.ContainsFunc(deal.Attempts, (*record.Attempt).Succeeded) {
 			p := b.accounts[load.Pick(rng, deal.Accounts)]
 			b.SendAnywhere(p, transaction(p, b.NewID(), nil, []*pb.Action{add(deal.Sequel())}), rng)

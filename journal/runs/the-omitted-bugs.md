@@ -79,3 +79,6 @@ The first four ran on `70298cac`, and the others on `f63ba627`, with nine or ten
 
 `other-release` now starts `bf22d2d2`, which must exit and say why, on a node's disk and on an empty folder. Its peers need not refuse it, as they did `0579043e`.
 It may change `sealed` and `segment.new`, which is a known issue, and no other byte of a stopped node's disk.
+
+**Since then.** That scene is called `last-release`, and `other-release` is again as it was, with `0579043e`: a kill, no exempt file, refused peers and `disk tie`.
+Its one fault was that it sent trades to a release that has none. Trades now go to the next node while that release runs, and every other call still reaches it. The seed that had failed, 247145227, passes.
