@@ -53,6 +53,11 @@ A host's disk that only stalls stops nothing, so its counterfoil lags for that l
 
 **Test.** `a_run_that_can_keep_no_seal_still_reads_and_writes_its_counterfoil`.
 
+## A sound disk behind a stale seal
+
+The same tester had a sound disk called old. After runs with a private `/dev/shm`, one with the host's was named after the stale seal there, and so below the counterfoil's run. It was killed before its first sync.
+A run is now named after the last on its host. The test is `a_stale_seal_and_a_start_with_no_batch_make_no_sound_volume_old`.
+
 ## What is left
 
 The loss stays if the host's disk has no record past the snapshot. That takes hosts that are replaced or put back whole, or a snapshot from the last 100 ms before a power cut, as when a drive ignores syncs.

@@ -375,6 +375,26 @@ mod tests {
     }
 
     #[test]
+    fn a_stale_seal_and_a_start_with_no_batch_make_no_sound_volume_old() {
+        let site = Site::new();
+        let (data, host) = (site.path("data"), site.path("one"));
+        let start = || {
+            let mut disk = folder::open(&data, 1, 0, 1, Options::default()).unwrap();
+            let counterfoil = CounterfoilFile::open(&data, &host).ok();
+            seal(&data, &mut disk.log, 0, counterfoil).unwrap().unwrap().1
+        };
+        site.run("one", 1, || ());
+        start();
+        let path = Path::new("/dev/shm").join(name_for("edgeward-seal-", &data).unwrap());
+        let stale = fs::read(&path).unwrap();
+        fs::remove_file(&path).unwrap();
+        (0..8).for_each(|_| _ = site.run("one", 1, || ()));
+        fs::write(&path, stale).unwrap();
+        assert!([(); 2].map(|()| start()).iter().all(|it| *it != LastSeal::Behind));
+        forget_seal(&data).unwrap();
+    }
+
+    #[test]
     fn an_idle_run_writes_that_it_has_settled_and_makes_its_file_again_or_says_why_not() {
         let site = Site::new();
         let (data, host) = (site.path("data"), site.path("one"));

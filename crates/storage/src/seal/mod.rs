@@ -171,7 +171,9 @@ impl Seal {
         }
         // A run that ends before its first batch must not look like one on another host.
         let before_reboot = counterfoil.and_then(|it| note.last_since(it.run, MANY_RUNS));
-        let run = note::name_after(sealed.or(before_reboot), random);
+        // Nor may it be named below runs that its seal has missed.
+        let after_seal = sealed.map(|it| note.last_since(it, ONE_HOST).unwrap_or(it));
+        let run = note::name_after(after_seal.or(before_reboot), random);
         let has_settled =
             counterfoil.is_some_and(|it| it.has_settled && !note.has_left(it.run, MANY_RUNS));
         // Once the note has this run, it no longer shows that the volume has been away.
