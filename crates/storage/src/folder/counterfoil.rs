@@ -230,12 +230,13 @@ mod tests {
             self.0.path().join(name)
         }
 
+        /// An open log renames the segments that it makes ahead, which fails a copy that has just listed them.
         fn copy(&self, from: &str, to: &str) {
-            fs::remove_dir_all(self.path(to)).ok();
-            let mut copy = Command::new("cp");
-            assert!(
-                copy.arg("-r").args([self.path(from), self.path(to)]).status().unwrap().success()
-            );
+            let (from, to) = (self.path(from), self.path(to));
+            assert!((0..100).any(|_| {
+                fs::remove_dir_all(&to).ok();
+                Command::new("cp").arg("-r").args([&from, &to]).status().unwrap().success()
+            }));
         }
 
         /// A run that syncs so many batches, and calls `meanwhile` before the last. Its host then reboots.
