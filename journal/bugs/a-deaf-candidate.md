@@ -19,3 +19,6 @@ We weighed voiding the debts while the disk stays. That is a new way for a debt 
 **Test.** The simulator's `unapplied::mates_that_have_restarted_do_without_values…`, which was an expected failure.
 
 **Cost.** The message needs level 5. The partition still refuses until the disk has gone, which takes at least 7 s.
+
+**The model.** The rule changes only when a failing disk is given up. The model of a group lets any disk be lost at any step, also a creditor's, so it has every such moment. `a_write_outlives_old_and_lost_disks` ran again, and passed in 1,884,191 states.
+Whether another partition still needs that disk is out of its reach, since it has one partition.

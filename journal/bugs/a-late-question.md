@@ -43,3 +43,6 @@ The model of a group notes a run only when it is sent a report, so its bounds co
 **Test.** `a_question_spoils_a_seal_unless_it_got_no_report…` in `neighbours/seal.rs`. The seed has shifted, and a story with a lagging run passed without the fix, so no whole cluster shows it.
 
 A process that ends within a round trip of the late question still waits.
+
+**The models.** That the model of a group covers the rule rests on one claim: a mate never forgets a run to which it has reported. `in_no_order_of_questions_is_a_run_forgotten_that_got_a_report` now takes the real sightings through all million orders of six questions, reports, answers and restarts, among three runs.
+The models then ran again, and passed: the two of runs that thaw (90,553 and 133,136 states), seals on other hosts (687,808), and crashes beside a dead mate (56,421).
