@@ -6,7 +6,7 @@
 
 **Cause.** An expiry makes no version, so the rolled image had the trail's older one at the backup's own version. It also had the backup's request times, so the two tied, and the longer life won.
 
-**Fix.** At the backup's version, the trail's expiry does not count if it came with that version, or if the clocks and the requests both say that the backup is later. A backup's date alone is not trusted, since an earlier release took it from its machine.
+**Fix.** At the backup's version, the trail's expiry does not count if it came with that version, or if the clocks and the requests both say that the backup is later. A pin has no request's ID, and counts as the record before it. A backup's date alone is not trusted, since an earlier release took it from its machine.
 
 **Test.** `a_trail_that_is_behind_the_backup_does_not_undo_its_expiry`.
 

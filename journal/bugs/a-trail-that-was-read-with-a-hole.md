@@ -14,6 +14,9 @@ We first thought of reading the whole trail beside any such file. That is a week
 
 **Test.** `what_is_read_is_all_that_was_written_from_some_moment_on` tries each mixture of five files, with clocks that are right, slow and fast, before and after pruning. It found a hole in the fix's first form, which deleted a note with its hour.
 
+A tester then found three more in it: each hour was judged by its own note, so an older one was read without a newer, after a slow dating, a killed pruning, or the removal of a damaged file.
+Now only a run of the oldest is passed over, and a note holds while its files are no more than it counted (`no_file_is_passed_over_after_one_that_is_read`).
+
 **Cost.** An empty file for each such hour, and two listings a minute while there are any. A trail of `bf22d2d2` is no longer read at all for a backup from after the upgrade.
 
 **What is left.** By reading, a hole remains if a recorder's clock was over ten minutes fast while it had no agreed time, and it then stopped within a minute of getting that time, and a backup was taken before any recorder ran again.

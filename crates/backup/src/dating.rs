@@ -13,37 +13,38 @@ pub(crate) const SKEW_MS: u64 = 600_000;
 pub(crate) struct Unagreed {
     /// In order: the time in each one's name, and an agreed time at which it was there.
     files: Vec<(u64, Option<u64>)>,
-    /// The times of the notes that still hold, also of files that have been pruned.
-    notes_ms: Vec<u64>,
+    /// Of each note that still holds: its time, and the name of its last file unless all have been pruned.
+    notes: Vec<(u64, Option<u64>)>,
 }
 
 /// The part of a trail that has all that was written from some time on.
-pub(crate) struct Tail<'a> {
-    unagreed: &'a Unagreed,
-    from_ms: u64,
-    /// The files that have the agreed time are in it from this time on.
+#[derive(Clone, Copy)]
+pub(crate) struct Tail {
+    /// It has the files that are named with the agreed time from this one on.
     pub(crate) agreed_from_ms: u64,
+    /// The same for the others.
+    pub(crate) unagreed_from_ms: u64,
 }
 
 impl Unagreed {
     /// It needs every such file of an hour, or none.
     pub(crate) fn new(mut named_ms: Vec<u64>, notes: &[Note]) -> Self {
         named_ms.sort_unstable();
-        let mut files = Vec::from_iter(named_ms.iter().map(|it| (*it, None)));
-        let mut notes_ms = Vec::new();
+        let files = Vec::from_iter(named_ms.iter().map(|it| (*it, None)));
+        let mut this = Self { files, notes: Vec::new() };
         for note in notes {
             let &Note::Dated { at_ms, first_ms, last_ms, count } = note else { continue };
             let start = named_ms.partition_point(|it| *it < first_ms);
             let end = named_ms.partition_point(|it| *it <= last_ms).max(start);
-            // Otherwise a clock has gone back, and nothing tells the later files from the earlier.
-            if [0, count].contains(&((end - start) as u64)) {
-                notes_ms.push(at_ms);
-                for (_, dated_ms) in &mut files[start..end] {
+            // If there are more, a clock has gone back, and nothing tells the later files from the earlier.
+            if (end - start) as u64 <= count {
+                this.notes.push((at_ms, named_ms[start..end].last().copied()));
+                for (_, dated_ms) in &mut this.files[start..end] {
                     *dated_ms = Some(at_ms.min(dated_ms.unwrap_or(u64::MAX)));
                 }
             }
         }
-        Self { files, notes_ms }
+        this
     }
 
     /// Dates those that no note does. `now_ms` is from after their listing.
@@ -55,23 +56,18 @@ impl Unagreed {
         Some(Note::Dated { at_ms: now_ms, first_ms, last_ms, count: count as u64 })
     }
 
-    pub(crate) fn tail(&self, from_ms: u64) -> Tail<'_> {
-        // The tail's files may be from before that time, but are from after every note that passes others over.
-        let floor_ms = self.notes_ms.iter().copied().filter(|it| *it < from_ms).max().unwrap_or(0);
-        let files = self.files.iter().map(|&(named_ms, it)| (named_ms, it.unwrap_or(u64::MAX)));
-        let earliest_ms = files
-            .filter(|(_, dated_ms)| *dated_ms >= from_ms)
-            .map(|(named_ms, dated_ms)| named_ms.min(dated_ms).saturating_sub(SKEW_MS))
-            .fold(from_ms, u64::min);
-        Tail { unagreed: self, from_ms, agreed_from_ms: earliest_ms.max(floor_ms) }
-    }
-}
-
-impl Tail<'_> {
-    /// Whether it has a file with no agreed time and this time in its name.
-    pub(crate) fn has_unagreed(&self, named_ms: u64) -> bool {
-        let files = &self.unagreed.files;
-        let found = files.binary_search_by_key(&named_ms, |it| it.0).ok();
-        found.and_then(|at| files[at].1).is_none_or(|it| it >= self.from_ms)
+    pub(crate) fn tail(&self, from_ms: u64) -> Tail {
+        let passed = self.files.iter().take_while(|it| it.1.is_some_and(|ms| ms < from_ms));
+        let read = &self.files[passed.count()..];
+        let unagreed_from_ms = read.first().map_or(u64::MAX, |it| it.0);
+        // Those may be from before that time, but are from after every note that passes others over.
+        let earliest_ms = read.iter().map(|it| it.0.min(it.1.unwrap_or(u64::MAX)));
+        let earliest_ms = earliest_ms.map(|it| it.saturating_sub(SKEW_MS)).fold(from_ms, u64::min);
+        let passing =
+            self.notes.iter().filter(|it| it.0 < from_ms && it.1 < Some(unagreed_from_ms));
+        Tail {
+            agreed_from_ms: passing.map(|it| it.0).fold(earliest_ms, u64::max),
+            unagreed_from_ms,
+        }
     }
 }

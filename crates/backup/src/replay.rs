@@ -70,7 +70,7 @@ struct Settings {
     step: u64,
     /// Of their record. A state's is zero.
     time_ms: u64,
-    /// When their request's ID was issued.
+    /// When the ID of the request that last changed the expiry was issued, or zero if the trail has no such change.
     issued_ms: Option<u64>,
     expiry: Option<Expiry>,
     pinned: Option<String>,
@@ -289,7 +289,14 @@ impl State {
         let (expiry, pinned) = (expiry_of(record), record.pinned.clone());
         let id = RequestId::parse_text(record.request_id.as_bytes()).ok();
         let issued_ms = id.map(|it| (it.0 >> 80) as u64);
-        self.settings = Some(Settings { step, time_ms, issued_ms, expiry, pinned });
+        // A pin, or a trade that only reads, has no ID and leaves the expiry alone.
+        let earlier_ms = match &self.settings {
+            Some(it) if it.expiry != expiry => None,
+            Some(it) if it.step > 0 => it.issued_ms,
+            _ => Some(0),
+        };
+        self.settings =
+            Some(Settings { step, time_ms, issued_ms: issued_ms.or(earlier_ms), expiry, pinned });
         if let Some(issued_ms) = issued_ms {
             self.issue_times.push(issued_ms..issued_ms + 1);
             merge(&mut self.issue_times);
@@ -495,12 +502,15 @@ mod tests {
                 version: 1,
                 step,
                 time_ms: issued_ms,
-                request_id: format!("00000000-{issued_ms:04x}-7000-8000-000000000000"),
+                request_id: match step {
+                    2 => String::new(),
+                    _ => format!("00000000-{issued_ms:04x}-7000-8000-000000000000"),
+                },
                 ..FeedRecord::default()
             });
             track.finish(Bytes::new(), "zone", &BTreeMap::new()).image.expiry.map(|it| it.at_ms)
         };
-        assert_eq!([expiry(0, 10), expiry(1, 10)], [Some(500); 2]);
+        assert_eq!([expiry(0, 10), expiry(1, 10), expiry(2, 10)], [Some(500); 3]);
         // The backup's machine has a fast clock, and it lacks this request.
         assert_eq!(expiry(1, 60), None);
     }

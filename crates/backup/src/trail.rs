@@ -258,9 +258,9 @@ impl Trail {
         for hour in &others {
             files.extend(files_of(hour).await?);
         }
-        let unagreed = Unagreed::new(files.iter().map(|it| it.0).collect(), &notes);
-        let tail = unagreed.tail(times_ms.start);
-        files.retain(|it| tail.has_unagreed(it.0));
+        let tail =
+            Unagreed::new(files.iter().map(|it| it.0).collect(), &notes).tail(times_ms.start);
+        files.retain(|it| it.0 >= tail.unagreed_from_ms);
         for hour in agreed.iter().filter(|it| *it.file_name() >= *hour_of(tail.agreed_from_ms)) {
             files.extend(files_of(hour).await?.filter(|it| it.0 >= tail.agreed_from_ms));
         }
@@ -392,8 +392,8 @@ impl Trail {
         hours.retain(|it| !is_agreed(it));
         let noted = BTreeSet::from_iter(notes.iter().filter_map(hour_dated_by));
         // Only the last two can have grown, unless a clock has gone back. What stays undated is read.
-        for (age, hour) in hours.iter().rev().enumerate() {
-            if age < 2 || !noted.contains(hour.file_name()) {
+        for (at, hour) in hours.iter().enumerate() {
+            if at + 2 >= hours.len() || !noted.contains(hour.file_name()) {
                 let files = Unagreed::new(files_of(hour).await?.map(|it| it.0).collect(), &notes);
                 let now = clock.now();
                 if let Some(note) = files.note(now.ms).filter(|_| now.is_agreed) {
@@ -417,10 +417,11 @@ impl Trail {
             named_ms.insert(hour.file_name().to_owned(), times_ms);
         }
         let all_ms = named_ms.values().flatten().copied().collect();
-        let unagreed = Unagreed::new(all_ms, &self.notes().await?.1);
-        let tail = unagreed.tail(from_ms);
+        let tail = Unagreed::new(all_ms, &self.notes().await?.1).tail(from_ms);
         hours.retain(|hour| match named_ms.get(hour.file_name()) {
-            Some(own) => is_before(hour, from_ms) && !own.iter().any(|it| tail.has_unagreed(*it)),
+            Some(own) => {
+                is_before(hour, from_ms) && own.iter().all(|it| *it < tail.unagreed_from_ms)
+            }
             None => is_before(hour, tail.agreed_from_ms.max(unsure_ms)),
         });
         Ok(hours)
@@ -591,6 +592,24 @@ mod tests {
     async fn files_that_a_note_has_dated_are_not_read_for_a_later_backup() -> Result<()> {
         let files = [(0, Some(0)), (1, Some(0)), (2, None), (100, None), (200, None)];
         assert_eq!(read_of(&files, 190, true).await?, [200]);
+        Ok(())
+    }
+
+    #[tokio::test]
+    async fn no_file_is_passed_over_after_one_that_is_read() -> Result<()> {
+        let folder = tempfile::tempdir()?;
+        let trail = Trail::new(&Place::open(&folder.path().to_string_lossy())?, "local", "ours");
+        let [first_ms, last_ms, at_ms, base_ms] = [0, 1, 2, 3].map(|it| NOW_MS + it * HOUR_MS);
+        for ms in [first_ms, last_ms] {
+            let now = Now { ms, is_agreed: false };
+            trail.append(vec![FeedRecord::default()], now, String::new()).await?;
+        }
+        trail.note(&Note::Dated { at_ms, first_ms: last_ms, last_ms, count: 1 }).await?;
+        assert!(trail.prune(&base(base_ms)).await?.is_empty());
+        assert_eq!(count_from(&trail, base_ms).await?, 2);
+        // One of the first hour's files has been moved away since.
+        trail.note(&Note::Dated { at_ms, first_ms, last_ms: first_ms + 1, count: 2 }).await?;
+        assert_eq!(count_from(&trail, base_ms).await?, 0);
         Ok(())
     }
 
