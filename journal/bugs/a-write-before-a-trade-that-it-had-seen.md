@@ -31,7 +31,7 @@ Refusing in both stops a whole shop for the zone of one buyer. Deciding each sal
 **Slow disks.** The same tester needed no outage, only a zone whose syncs took 600 to 900 ms: an inquiry then outlasts its second. It now has three more of the slowest zone's syncs, up to two seconds.
 Without that bound, a zone whose disks have stalled would keep writes for half a minute. With it they can wait four or five seconds, in place of two or three, and an attempt with less time fails as `contended`.
 That alone left 15 and 6 changes out of order in the tester's runs of a minute. A trace showed lines whose commits had all come, and which the holder's own slow log took seconds to apply, since repeated commits break their chain.
-So a hold has its time anew when its end comes, if those of all earlier holds have come too, up to an age of ten seconds. Three runs then had none of 15,158 out of order.
+So a hold has its time anew when its end comes, if those of all earlier holds have come too, up to an age of ten seconds. Three runs then had none of 15,158 out of order. Each of the two rules has a story in `trades::order` that fails without it.
 We also guessed that a dead coordinator's sale could be inquired about too late for those behind it. Forty timings did not show that, so nothing was changed for it.
 
 **Tests.** `trades::order`, and the expected failure `trades::neighbours::open_bug_a_write_that_follows…`.

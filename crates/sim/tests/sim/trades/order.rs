@@ -166,10 +166,11 @@ fn sales_passed(after_ms: u64, harm: impl Fn(&mut Cluster)) -> Result<usize, Vio
     let seen = Vec::from_iter(seen.map(|((_, key), _)| key));
     assert!(seen.len() > 20);
     // One attempt's time is shorter than the wait for slow disks.
-    if let Err(failure) = market.write(0, &shop, &Write::Transaction(add("gems", 1)))? {
-        assert_eq!(failure, Failure::Contended);
-        market.give_bob_a_gem()?;
-    }
+    let mut attempts = (0..5).map(|_| market.write(0, &shop, &Write::Transaction(add("gems", 1))));
+    attempts
+        .find(|it| !matches!(it, Ok(Err(Failure::Contended))))
+        .expect("it waits only so long")?
+        .expect("he is well");
     market.cluster.heal();
     market.cluster.wait(10_000)?;
     let (note, mut passed) = (market.bobs_version("gems")?, 0);
@@ -184,6 +185,17 @@ fn sales_passed(after_ms: u64, harm: impl Fn(&mut Cluster)) -> Result<usize, Vio
 fn a_write_follows_sales_that_stand_behind_one_whose_decider_has_slow_disks()
 -> Result<(), Violation> {
     let stall = |it: &mut Cluster| it.inflict_for(Harm::StalledLog.on(it.zone(ZoneId(2))), 2500);
+    assert_eq!(sales_passed(600, stall)?, 0);
+    Ok(())
+}
+
+#[test]
+fn so_it_does_if_the_shops_own_log_then_stalls_on_their_commits() -> Result<(), Violation> {
+    let stall = |it: &mut Cluster| {
+        it.inflict_for(Harm::StalledLog.on(it.zone(ZoneId(2))), 2500);
+        it.wait(200).expect("no rule is broken");
+        it.inflict_for(Harm::StalledLog.on(it.zone(ZoneId(1))), 5000);
+    };
     assert_eq!(sales_passed(600, stall)?, 0);
     Ok(())
 }
