@@ -91,7 +91,9 @@ Timing each step, at 12,000 writes a second on twelve cores, corrected that: of 
 Each segment of the backups was loaded alone, and so waited for a creation across zones. All are now one stream, and the zone's own partitions share one wait. Neither was measured alone.
 At the full peak one run then served after 19.7 s, lost 0.06 s, and ended after 26.7 s. Two more, on a host that withheld more CPU, gave no figure: a limit of 75 s on the whole script,
 with the city's start and the backup, ended one with one partition of 2,804 left to load, and the other before its load. Why those were slow is not traced.
-Next to try: read the backup once in place of four times (1.4 s each), and send a large partition's parts without waiting for each. A bucket has not been measured.
+A later run had the whole city and 2,000 writes a second, on eight cores of a crowded machine. Its 2,805 partitions served after 25.0 s, and the command ended after 45.7 s, with 6.3 s of CPU.
+One reading of its backup of 388 MiB took 0.7 s, and it makes three: to verify, to roll and to load. So reading it once would gain 1.4 s, and would take the whole backup in memory. We have left that.
+Next to try: send a large partition's parts without waiting for each. A bucket has not been measured.
 
 ## Terms that were lost in an election
 

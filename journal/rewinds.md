@@ -84,3 +84,5 @@ It found five mistakes in the first draft of these rules, at seeds up to 1,896:
 - Each command reads the whole trail from its backup on. A filter of the names in each hour would spare `history` and one player's rewind most of that.
 - `backup/cut` stays. A backup could be "save any version, then roll to one T", but that would make a feed a condition of every backup.
 - A backup has no records of parts that only read. So it can keep a trade and lack a write that only such a part had read.
+  That breaks no promise: the write was not acknowledged before the backup began (P90), the trade has all its changes (P160), and the manual says that a cut keeps no other order.
+  The cut could take such a partition up to its latest version, but that brings in later trades, and under steady trading it would never close. To stop at the version that was read, each part would have to store the others' versions.

@@ -14,3 +14,13 @@ So the returned nodes kept their old registry, and asked that about the matches.
 **Test.** `a_run_that_was_killed_after_it_rebuilt_the_registry_can_be_finished_once_the_zone_is_back`.
 
 **Cost.** A repeat asks each node once more.
+
+## What is left
+
+`status --check` passed while that fence was open. It reads the directory only once some node has a new disk or has been removed, and no node reports a fence.
+A node could report an open fence cheaply, but the longer part of a recovery comes after that is settled. To show it, every `status` would have to read the directory. We have made no attempt.
+
+## Two leads that were no bugs
+
+- **The drop of an old edition timed out after a zone's loss.** That edition has lost partitions too. `status` names it, and after its own `lost restore` the drop ends. The runbook now says so.
+- **A watcher of an outlived, lost match stayed `unavailable`.** We could not repeat that, with or without a feed, and with the match's registry lost or not. After `lost restore` each watcher got `changes_gone`, and a new one `finished`.

@@ -2,7 +2,7 @@
 
 use edgeward_node::{Answer, Operation};
 use edgeward_sim::{Cluster, Harm, Nodes, Plan, Violation};
-use edgeward_store::Read;
+use edgeward_store::{Level, Read};
 use edgeward_topology::{NodeId, Tolerance};
 
 fn forked(cluster: &Cluster) -> Nodes {
@@ -189,7 +189,7 @@ fn a_name_that_was_deleted_twice_after_a_restore_leaves_no_fork() -> Result<(), 
 
 #[test]
 fn a_true_copy_is_kept_however_many_elections_follow_an_operators_word() -> Result<(), Violation> {
-    keeps_the_true_copy_although(3, |cluster| {
+    keeps_the_true_copy_although((3, Level::FIFTH), |cluster| {
         for _ in 0..10 {
             assert!(cluster.try_put(NodeId(0), 0)?.is_ok());
             let leader = cluster.leader(0).expect("it has just committed");
@@ -204,7 +204,7 @@ fn a_true_copy_is_kept_however_many_elections_follow_an_operators_word() -> Resu
 fn it_is_kept_if_the_other_history_has_ended_and_its_name_been_used_again() -> Result<(), Violation>
 {
     for (is_used_again, has_new_catalog) in [(false, false), (true, false), (true, true)] {
-        keeps_the_true_copy_although(5, |cluster| {
+        keeps_the_true_copy_although((5, Level::FIFTH), |cluster| {
             cluster.delete(0)?;
             cluster.wait(300_000)?;
             assert!(cluster.leader(0).is_none());
@@ -221,11 +221,11 @@ fn it_is_kept_if_the_other_history_has_ended_and_its_name_been_used_again() -> R
 
 /// One node has the only true copy, and is down while `then` is done. Among over three, the others forget that they had moved it there.
 fn keeps_the_true_copy_although(
-    nodes: usize,
+    (nodes, level): (usize, Level),
     then: impl FnOnce(&mut Cluster) -> Result<(), Violation>,
 ) -> Result<(), Violation> {
     let mut plan = Plan::calm([1, nodes, 1], &[Tolerance::LOCAL]);
-    plan.settings.placement.follow = false;
+    (plan.settings.placement.follow, plan.settings.limits.level) = (false, level);
     let mut cluster = Cluster::start(plan)?;
     cluster.put(0)?;
     cluster.move_to(0, NodeId(0))?;
@@ -246,7 +246,7 @@ fn keeps_the_true_copy_although(
     then(&mut cluster)?;
     cluster.heal();
     cluster.wait(10_000)?;
-    assert_eq!(forked(&cluster), last.into());
+    assert_eq!(forked(&cluster), last.into(), "the true copy was not kept");
     Ok(())
 }
 
@@ -284,6 +284,13 @@ fn no_number_of_true_words_forks_a_copy_from_before_the_first() -> Result<(), Vi
 
 mod known_issues {
     use super::*;
+
+    #[test]
+    #[should_panic(expected = "the true copy was not kept")]
+    fn a_true_copy_outlasts_the_end_of_the_other_history_before_finalize() {
+        let end = |cluster: &mut Cluster| cluster.delete(0).and_then(|()| cluster.wait(300_000));
+        keeps_the_true_copy_although((5, Level::FOURTH), end).unwrap();
+    }
 
     #[test]
     #[should_panic(expected = "it was forked in doubt")]

@@ -310,3 +310,83 @@ async fn no_node_goes_back_to_level_2_after_a_zone_is_given_up_unless_one_still_
         until_whole(&cluster, &[&ada]).await;
     }
 }
+
+mod known_issues {
+    use edgeward_client::api::FenceZoneRequest;
+
+    use super::*;
+
+    /// Drains z2, and says whether its removal is then refused for forks.
+    fn is_kept_for_forks(cluster: &TestCluster) -> bool {
+        cluster.run("cluster drain z2 --no-wait");
+        let mut is_kept = false;
+        until("a removal, or a refusal for forks", || {
+            let output = cluster.operator("cluster remove z2").output().unwrap();
+            is_kept = String::from_utf8_lossy(&output.stderr).contains("forks release");
+            is_kept || output.status.success()
+        });
+        is_kept
+    }
+
+    #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+    #[should_panic(expected = "it was removed with the last write")]
+    async fn a_zone_that_has_never_come_back_is_not_removed_with_its_copies() {
+        let cluster = TestCluster::running(4, &[]);
+        let (_, backup) = ahead_of_its_backup(&cluster).await;
+        give_up(&cluster, "z2", &format!("--from {backup}"));
+        assert!(is_kept_for_forks(&cluster), "it was removed with the last write");
+    }
+
+    #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+    #[should_panic(expected = "it was removed with its forks")]
+    async fn a_zone_that_falls_silent_with_forks_is_not_removed_before_finalize() {
+        let cluster = TestCluster::running(4, &["--pretend-level", "4"]);
+        let ((_, backup), zone) = (ahead_of_its_backup(&cluster).await, cluster.zone("z2"));
+        give_up(&cluster, "z2", &format!("--from {backup}"));
+        cluster.start_and_wait();
+        until_forked(&cluster, &zone);
+        assert!(is_kept_for_forks(&cluster), "nodes that answer are kept at any level");
+        zone.iter().for_each(|node| cluster.kill(*node).unwrap());
+        assert!(is_kept_for_forks(&cluster), "it was removed with its forks");
+    }
+
+    #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+    #[should_panic(expected = "it waited for their release")]
+    async fn a_partition_is_restored_onto_nodes_that_hold_its_forks() {
+        let cluster = TestCluster::running(3, &["--no-follow"]);
+        let (_, backup) = ahead_of_its_backup(&cluster).await;
+        give_up(&cluster, "z2", &format!("--from {backup} --at z1-s0"));
+        cluster.start_and_wait();
+        until_forked(&cluster, &cluster.zone("z2"));
+        cluster.zone("z1").into_iter().for_each(|node| cluster.kill(node).unwrap());
+        let restore = format!("lost restore z1 --confirm z1 --from {backup} --at z2-s0");
+        let mut output = None;
+        until("a run that comes to the partition's load", || {
+            let run = cluster.operator_for(&restore, Duration::from_secs(5)).output().unwrap();
+            let is_stuck =
+                String::from_utf8_lossy(&run.stderr).contains("cannot restore local/ada");
+            output.insert(run).status.success() || is_stuck
+        });
+        assert!(output.unwrap().status.success(), "it waited for their release");
+    }
+
+    #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+    #[should_panic(expected = "the status passed")]
+    async fn the_status_does_not_pass_while_a_recovery_is_unfinished() {
+        let cluster = TestCluster::running(3, &[]);
+        let (ada, _) = ahead_of_its_backup(&cluster).await;
+        let (keyspace, zone) = ("local".into(), "z2".into());
+        let mut node = cluster.client().await.cluster(Some(0)).await.unwrap();
+        node.fence_zone(FenceZoneRequest { keyspace, zone, settled: false }).await.unwrap();
+        let read = format!("get local/{} gold", ada.name().escape_ascii());
+        until("a refusal", || {
+            let output = cluster.operator_for(&read, Duration::from_secs(1)).output().unwrap();
+            String::from_utf8_lossy(&output.stderr).contains("was given up")
+        });
+        until("a status that names the recovery", || {
+            let output = cluster.operator("status --check").output().unwrap();
+            assert!(!output.status.success(), "the status passed");
+            String::from_utf8_lossy(&output.stdout).contains("lost restore")
+        });
+    }
+}
