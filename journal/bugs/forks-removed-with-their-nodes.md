@@ -40,12 +40,14 @@ The operator's word has accepted that loss already, and `remove` deletes nothing
 
 **Cause.** Its return also showed that the vouched disks were old, so the root stopped serving. The node could not put its word in the catalog, which is all that a drain reads of a silent node.
 
-**Fix.** If the root has not taken the word within half a second, the node gives it to four others, in as many zones as it can, and repeats that with each attempt.
+**Fix.** If the root has not taken the word within half a second, the node gives it to sixteen others, in as many zones as it can, and repeats that with each attempt.
 They record it once the root serves. Until then each shows it in its status, which a drain reads, and keeps it as an empty file, since `disk adopt` may restart them all.
+
+At first it stopped once four had answered. A tester showed that in a zone of five those are its neighbours, which then fell silent with it. It now awaits all.
 
 A bit in each heartbeat would have reached only the peers that monitor the node, and had every one of them write the catalog. It would also have changed every frame.
 
-**Tests.** `so_is_one_that_had_its_forks_only_while_the_root_was_down`, which also restarts the holders. The tester's script now ends with a refusal.
+**Tests.** `so_is_one_that_had_its_forks_only_while_the_root_was_down`, which also restarts the holders, and `every_zone_gets_the_word_however_many_neighbours_answer_first`. Both testers' scripts now end with a refusal.
 
 **Cost.** One more call between nodes, from level 5 on. A holder that was down may record a word that is stale. Its node corrects that, or else the drain needs `--accept-loss` again.
 

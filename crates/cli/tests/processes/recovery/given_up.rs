@@ -147,7 +147,7 @@ async fn so_is_one_that_had_its_forks_only_while_the_root_was_down() {
     };
     rest.concat().iter().for_each(|node| cluster.pause(*node).unwrap());
     zone.iter().for_each(|node| cluster.start(*node).unwrap());
-    until("their words", || holders.iter().any(|it| words(*it) == zone.len()));
+    until("their words", || holders.iter().all(|it| words(*it) == zone.len()));
     zone.iter().chain(&holders).for_each(|node| cluster.kill(*node).unwrap());
     rest.concat().iter().for_each(|node| cluster.resume(*node).unwrap());
     holders.iter().for_each(|node| cluster.start(*node).unwrap());
@@ -375,9 +375,9 @@ mod known_issues {
     async fn the_status_does_not_pass_while_a_recovery_is_unfinished() {
         let cluster = TestCluster::running(3, &[]);
         let (ada, _) = ahead_of_its_backup(&cluster).await;
-        let (keyspace, zone) = ("local".into(), "z2".into());
-        let mut node = cluster.client().await.cluster(Some(0)).await.unwrap();
-        node.fence_zone(FenceZoneRequest { keyspace, zone, settled: false }).await.unwrap();
+        let fence =
+            FenceZoneRequest { keyspace: "local".into(), zone: "z2".into(), settled: false };
+        cluster.client().await.cluster(Some(0)).await.unwrap().fence_zone(fence).await.unwrap();
         let read = format!("get local/{} gold", ada.name().escape_ascii());
         until("a refusal", || {
             let output = cluster.operator_for(&read, Duration::from_secs(1)).output().unwrap();

@@ -1,7 +1,7 @@
 //! The word of a node that has forks, and cannot put that in the catalog.
 //!
 //! The root may be down just then, since the return that shows a fork can show the root's disks to be old.
-//! **So the node tells a few others. Each keeps its word on disk, and in its own status, until it has recorded that.**
+//! **So the node tells some others, in as many zones as it can. Each keeps its word on disk, and in its own status, until it has recorded that.**
 //! Only "I have forks" is passed on. If that is stale, its node corrects the catalog, or an operator accepts the loss.
 
 use std::collections::BTreeSet;
@@ -13,7 +13,7 @@ use std::time::Duration;
 use edgeward_api::{self as api, Error, Reason};
 use edgeward_node::{Catalog, Level};
 use edgeward_topology::{NodeId, Topology};
-use futures_util::{StreamExt, stream};
+use futures_util::future::join_all;
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 
@@ -28,30 +28,31 @@ pub(super) const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(5);
 pub(super) const PAUSE: Duration = Duration::from_millis(500);
 /// With a node's number after it, the name of an empty file in the data folder.
 const PREFIX: &str = "forks-of-";
-const HOLDERS: usize = 4;
-const MOST_ASKED: usize = 32;
-const ASKED_AT_ONCE: usize = 8;
+const ASKED: usize = 16;
 const ANSWER_WITHIN: Duration = Duration::from_secs(2);
 
-/// Ends once enough nodes have this one's word, or many have been asked.
 pub(super) async fn tell_others(handle: &NodeHandle, others: &OtherNodes) {
-    let nodes = stream::iter(by_preference(handle.me(), &handle.catalog().topology));
-    let answers = nodes.take(MOST_ASKED).map(|it| others.note_forks(it, ANSWER_WITHIN));
-    let holders = answers.buffer_unordered(ASKED_AT_ONCE).filter_map(std::future::ready);
-    if let count @ 1.. = holders.take(HOLDERS).count().await {
+    let tell = |node| others.note_forks(node, ANSWER_WITHIN);
+    if let count @ 1.. = tell_each(handle.me(), &handle.catalog().topology, tell).await {
         tracing::info!(count, "told other nodes that this one has forks");
     }
 }
 
-/// One of each zone comes before the second of any, since a zone tends to fall silent as a whole.
-fn by_preference(me: NodeId, topology: &Topology) -> Vec<NodeId> {
+/// Returns how many have the word. A zone tends to fall silent as a whole, so one of each comes before the second
+/// of any. All are awaited, since the first to answer are this node's neighbours.
+async fn tell_each<F: Future<Output = Option<()>>>(
+    me: NodeId,
+    topology: &Topology,
+    tell: impl Fn(NodeId) -> F,
+) -> usize {
     let mut all = Vec::new();
     for zone in topology.zones() {
         let nodes = zone.nodes.iter().filter(|it| **it != me && !topology.is_removed(**it));
         all.extend(nodes.copied().enumerate());
     }
     all.sort();
-    all.into_iter().map(|(_, node)| node).collect()
+    let calls = Vec::from_iter(all.into_iter().take(ASKED).map(|(_, node)| tell(node)));
+    join_all(calls).await.into_iter().flatten().count()
 }
 
 pub(super) fn take_word(caller: &Caller, request: api::NoteForksRequest) -> Result<(), Error> {
@@ -120,4 +121,30 @@ fn save(nodes: &BTreeSet<NodeId>, data: &Path) -> io::Result<usize> {
     nodes.difference(&saved).try_for_each(|it| File::create(path(it)).map(drop))?;
     saved.difference(nodes).try_for_each(|it| fs::remove_file(path(it)))?;
     File::open(data)?.sync_all().map(|()| nodes.len())
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::RefCell;
+
+    use edgeward_topology::TopologyFile;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn every_zone_gets_the_word_however_many_neighbours_answer_first() {
+        let addresses = |it| (format!("{it}:1"), format!("{it}:2"));
+        for zones in [2, 3, 6] {
+            let file = TopologyFile::grid([zones, 9, 1], |_, _| 40, addresses);
+            let (topology, told) = (&Topology::new(file).unwrap(), &RefCell::new(BTreeSet::new()));
+            let zone_of = |node| topology.zones().iter().position(|it| it.nodes.contains(&node));
+            let tell = |node| async move {
+                sleep(Duration::from_millis(if zone_of(node) == Some(0) { 1 } else { 30 })).await;
+                told.borrow_mut().insert(zone_of(node));
+                Some(())
+            };
+            tell_each(NodeId(0), topology, tell).await;
+            assert_eq!(told.borrow().len(), zones);
+        }
+    }
 }
