@@ -195,3 +195,35 @@ fn a_retry_gets_the_answer_of_the_attempt_that_timed_out() -> Result<(), Violati
     cluster.heal();
     cluster.finish()
 }
+
+/// How long a match takes to be issued after one to six others, in a zone whose syncs take 3 s.
+fn issue_times_ms() -> Result<Vec<u64>, Violation> {
+    let time = |number: u16| {
+        let mut cluster = start(3, &[Tolerance::LOCAL])?;
+        cluster.put(0)?;
+        cluster.issue(Tolerance::LOCAL, NodeId(0), 600_000)?;
+        cluster.inflict(Harm::DiskTime(3000).on(cluster.zone(SLOW)));
+        cluster.wait(3000)?;
+        for other in 0..=number {
+            let (it, call) = cluster.draw_issue(Tolerance::LOCAL, NodeId(other % 3), 600_000);
+            cluster.start_asking(NodeId(other % 3), it, call);
+            cluster.wait(2000)?;
+        }
+        let (node, began_ms) = (NodeId((number + 1) % 3), cluster.now_ms());
+        let (it, call) = cluster.draw_issue(Tolerance::LOCAL, node, 600_000);
+        for _ in 0..10 {
+            if cluster.ask_within(5000, node, it, call.clone())?.is_ok() {
+                break;
+            }
+        }
+        Ok(cluster.now_ms() - began_ms)
+    };
+    (0..6).map(time).collect()
+}
+
+#[test]
+#[should_panic(expected = "they took")]
+fn open_bug_a_match_is_issued_within_four_syncs() {
+    let times_ms = issue_times_ms().unwrap();
+    assert!(times_ms.iter().all(|it| *it < 12_000), "they took {times_ms:?} ms");
+}
