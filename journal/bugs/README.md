@@ -522,6 +522,8 @@ Checks that were wrong, too kind, or dependent on timing.
 - [A write beside a whole restore was told that its ID was too old](a-write-across-a-publication.md)
 - [A timely trade was called expired](a-timely-trade-that-had-expired.md). Open beyond 64 MiB of results, and for a retired partition.
 - [A resumed node voted before it had asked](a-resumed-node-that-voted-first.md)
+- [Wall clocks that kept stepping stopped a zone](a-clock-that-kept-stepping.md). One step still does, for 2 s.
+- [A seal lapsed while its process waited for room](a-seal-that-lapsed-on-a-full-disk.md)
 - [A read from nearby was older than it said](a-pause-that-one-clock-missed.md).
 - [A restore waited for a registry](a-registry-taken-back-under-a-restore.md) whose creation its own write had taken back.
 - [Forked workers made the same request IDs](forks-that-drew-the-same-numbers.md).

@@ -8,6 +8,7 @@
 //! on a copy of its volume. Only such a copy lists with just half of them. An image's run speaks to them all.
 //!
 //! If too few answer, the run ends, and leaves a seal that has lapsed. The rule for any start then decides.
+//! But a step of the wall clock alone may only hold it up briefly: it then goes on, and heeds no step until its clock has settled.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -20,6 +21,9 @@ use edgeward_topology::NodeId;
 
 /// Its connections may all have to be made again.
 const PATIENCE: Duration = Duration::from_secs(5);
+/// A client's call outlasts this.
+const PATIENCE_AFTER_STEP: Duration = Duration::from_secs(2);
+const CLOCK_SETTLES_AFTER: Duration = Duration::from_secs(60);
 /// Other questions about runs are counted from 0.
 const FIRST_QUESTION: u32 = 1 << 31;
 
@@ -38,6 +42,8 @@ pub enum Standstill {
 pub(crate) struct Inquiry {
     question: u32,
     open: Option<Round>,
+    /// It has gone on unanswered after a step of the wall clock, and that has yet to settle.
+    ignores_steps_until: Instant,
 }
 
 struct Round {
@@ -53,12 +59,18 @@ struct Round {
 
 impl Inquiry {
     pub(crate) fn new() -> Self {
-        Self { question: FIRST_QUESTION, open: None }
+        Self { question: FIRST_QUESTION, open: None, ignores_steps_until: Instant(0) }
     }
 
     #[inline]
     pub(crate) fn is_open(&self) -> bool {
         self.open.is_some()
+    }
+
+    /// Whether a run that ended now must leave a seal that has lapsed. One that would go on unanswered need not.
+    #[inline]
+    pub(crate) fn is_in_doubt(&self) -> bool {
+        self.open.as_ref().is_some_and(|it| !it.is_lenient)
     }
 
     /// Whether the run must end.
@@ -76,14 +88,21 @@ impl Inquiry {
         if matches!(standstill, Standstill::Signalled(length) if length < SEAL_LAPSES_AFTER) {
             return;
         }
-        let is_lenient = standstill == Standstill::Suspected
-            && self.open.as_ref().is_none_or(|it| it.is_lenient);
+        let is_lenient = standstill == Standstill::Suspected && !self.is_in_doubt();
+        if is_lenient && now < self.ignores_steps_until {
+            self.ignores_steps_until = now + CLOCK_SETTLES_AFTER;
+            return;
+        }
         let own = match standstill {
             Standstill::Signalled(length) | Standstill::Unexplained(length) => length,
             Standstill::Suspected => Duration::ZERO,
         };
         let length = own + self.open.as_ref().map_or(Duration::ZERO, |it| it.length);
-        let (ends_at, answered) = (now + PATIENCE, BTreeSet::new());
+        let ends_at = match is_lenient {
+            true => self.open.as_ref().map_or(now + PATIENCE_AFTER_STEP, |it| it.ends_at),
+            false => now + PATIENCE,
+        };
+        let answered = BTreeSet::new();
         self.question = self.question.wrapping_add(1) | FIRST_QUESTION;
         self.open =
             Some(Round { is_lenient, length, ends_at, ask_at: now, answered, has_failed: false });
@@ -132,7 +151,10 @@ impl Inquiry {
     pub(crate) fn advance(&mut self, cluster: &mut Cluster, shard: &mut Shard) {
         let (view, question) = (cluster.view(), self.question);
         let (now, run_id) = (view.now(), view.runs().own());
-        self.open.take_if(|it| it.has_heard_enough(view) || it.is_lenient && it.ends_at <= now);
+        self.open.take_if(|it| it.has_heard_enough(view));
+        if self.open.take_if(|it| it.is_lenient && it.ends_at <= now).is_some() {
+            self.ignores_steps_until = now + CLOCK_SETTLES_AFTER;
+        }
         let Some(round) = self.open.as_mut().filter(|it| it.ask_at <= now) else { return };
         (round.ask_at, round.has_failed) = (now + timeouts::ASK_AGAIN, round.ends_at <= now);
         let asked = BTreeSet::from_iter(mates(view).chain(view.marks().keepers()));

@@ -1,13 +1,19 @@
 //! Jumps of most zones' clocks: the check that no running node follows one, and the operator who accepts one.
 
-use edgeward_node::{LONGEST_TIME_STEP_MS, Now, Ruling};
+use edgeward_node::{LONGEST_TIME_STEP_MS, Now, Ruling, Standstill};
 use edgeward_topology::NodeId;
 
 use crate::machine::Input;
 use crate::rare::Rare;
-use crate::{Cluster, Harm, Violation};
+use crate::{Cluster, Harm, Nodes, Violation};
 
 impl Cluster {
+    /// Has these nodes find that their wall clocks have stepped ahead, as they would after a resume.
+    pub fn suspect_standstill(&mut self, nodes: impl Into<Nodes>) -> Result<(), Violation> {
+        let ruling = || Input::Ruling(Ruling::StoodStill(Standstill::Suspected));
+        nodes.into().iter().try_for_each(|id| self.input(id, ruling()))
+    }
+
     /// Tells the running nodes that the time is so far from the true one, as `edgeward cluster accept-time` does.
     pub fn accept_time(&mut self, error_ms: i64) -> Result<(), Violation> {
         let unix_ms = self.unix_ms().saturating_add_signed(error_ms);

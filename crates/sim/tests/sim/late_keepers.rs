@@ -118,3 +118,31 @@ fn refuse_after_a_late_verdict_if(
     assert!(cluster.try_put(A, 0)?.is_err());
     Ok(())
 }
+
+/// Each of these shows a bug in `docs/known-issues.md`, and fails once that is fixed.
+mod known_issues {
+    use super::*;
+    use crate::seals::settled;
+
+    /// Its host reboots so often beside a dead keeper, and its process then restarts beside a dead mate.
+    fn serves_after_reboots(reboots: usize) -> Result<bool, Violation> {
+        let (mut cluster, [leader, node, mate]) = settled([3, 3, 1], Tolerance::LOCAL)?;
+        let keeper = keepers_of(node, &cluster).iter().last().expect("it has six");
+        cluster.inflict(Harm::PowerCut.on(keeper));
+        for _ in 0..reboots {
+            cluster.inflict_for(Harm::PowerCut.on(node), 100);
+            cluster.wait(4000)?;
+        }
+        cluster.inflict(Harm::PowerCut.on(mate));
+        cluster.inflict_for(Harm::Kill.on(node), 100);
+        cluster.wait(8000)?;
+        Ok(cluster.try_put(leader, 0)?.is_ok())
+    }
+
+    #[test]
+    #[should_panic(expected = "the partition refuses")]
+    fn any_number_of_reboots_beside_a_dead_keeper_leave_a_node_current() {
+        assert!(serves_after_reboots(16).unwrap(), "the control failed");
+        assert!(serves_after_reboots(20).unwrap(), "the partition refuses");
+    }
+}

@@ -143,3 +143,52 @@ fn a_process_that_thaws_after_a_word_for_its_copy_does_not_serve() -> Result<(),
     }
     Ok(())
 }
+
+#[test]
+fn wall_clocks_that_keep_stepping_stop_a_cut_off_zone_once_and_briefly() -> Result<(), Violation> {
+    for gap_ms in [1000, 4000] {
+        let (mut cluster, [leader, ..]) = settled([3, 3, 1], Tolerance::LOCAL)?;
+        let home = cluster.zone(cluster.zone_of(leader));
+        cluster.inflict(Harm::Cut(cluster.all() - home, Way::Both).on(home));
+        let mut stopped_ms = 0;
+        for ms in (0..100_000).step_by(100) {
+            if ms % gap_ms == 0 {
+                cluster.suspect_standstill(home)?;
+            }
+            stopped_ms += if takes_requests(&cluster, leader) { 0 } else { 100 };
+            cluster.wait(100)?;
+        }
+        assert!((1..2500).contains(&stopped_ms), "it stopped for {stopped_ms} ms");
+        cluster.try_put(leader, 0)?.expect("no node is down");
+        cluster.wait(60_000)?;
+        cluster.suspect_standstill(leader)?;
+        assert!(!takes_requests(&cluster, leader), "a clock that has settled is heeded again");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_process_that_is_killed_after_such_a_step_serves_beside_a_dead_mate() -> Result<(), Violation> {
+    let (mut cluster, [leader, stepped, dead]) = settled([1, 3, 1], Tolerance::LOCAL)?;
+    cluster.inflict(Harm::PowerCut.on(dead));
+    cluster.suspect_standstill(stepped)?;
+    cluster.wait(1000)?;
+    assert!(!takes_requests(&cluster, stepped));
+    cluster.inflict_for(Harm::Kill.on(stepped), 100);
+    assert_serves(&mut cluster, leader)?;
+    cluster.finish()
+}
+
+/// Each of these shows a bug in `docs/known-issues.md`, and fails once that is fixed.
+mod known_issues {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "the write failed")]
+    fn one_step_of_a_wall_clock_beside_a_dead_mate_fails_no_write() {
+        let (mut cluster, [leader, _, dead]) = settled([1, 3, 1], Tolerance::LOCAL).unwrap();
+        cluster.inflict(Harm::PowerCut.on(dead));
+        cluster.suspect_standstill(leader).unwrap();
+        assert!(cluster.try_put(leader, 0).unwrap().is_ok(), "the write failed");
+    }
+}
