@@ -67,3 +67,4 @@ The loss stays if the host's disk has no record past the snapshot. That takes ho
 
 No byte differs on any machine, so no wait can help. Refusing in both would stop every power cut, until an operator gave a word that nobody can check.
 The last 100 ms could be closed only by a second sync, on another disk, before every vote. The host's disk would then decide the p99, and its stall would stop the node.
+While the host's disk stalls, those 100 ms last as long as the stall. Stopping the node after some seconds would only bound that, and a stall that hosts share would stop a zone. It has not been tried.

@@ -685,6 +685,23 @@ mod known_issues {
     use super::*;
 
     #[test]
+    #[should_panic(expected = "the key expired early")]
+    fn a_key_lasts_its_time_in_a_zone_that_was_cut_off_while_slow_clocks_were_mended() {
+        const SLOW_MS: i64 = 50_000;
+        let mut cluster = three_zones();
+        cluster.inflict(Harm::ClockJump(-SLOW_MS).on(cluster.all()));
+        cluster.wait(15_000).unwrap();
+        cluster.isolate(cluster.zone(ZoneId(0)));
+        cluster.inflict(Harm::ClockJump(SLOW_MS).on(cluster.all()));
+        cluster.wait(15_000).unwrap();
+        let put = put_expiring(&mut cluster, "k99");
+        cluster.ask(HOME, LOCAL, put).unwrap().unwrap();
+        cluster.heal();
+        cluster.wait(TTL_MS / 2).unwrap();
+        assert!(has(&mut cluster, "k99").unwrap(), "the key expired early");
+    }
+
+    #[test]
     #[should_panic(expected = "keeps changes only after")]
     fn a_watcher_misses_nothing_after_slow_clocks_before_finalize() {
         check_watcher_after_slow_clocks(Level::FOURTH).unwrap();
