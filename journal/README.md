@@ -81,6 +81,7 @@ Older entries use older words. [The usual names](usual-names.md) lists what each
 - [Timers](timers.md): a timer is a key with its time in its name, so no command knows of it.
 - [Feeds](feeds.md): each partition keeps its own changes until they are acknowledged, in place of reading logs or shipping copies.
 - [Counts and range deletes](ranges.md): a rank that reads two pages, and why a range delete has a limit.
+- [Two conflicts among the promises of watches and feeds](where-feeds-conflict.md): a token from after a deletion, and a group that nobody reads.
 - [Watching a name that has no partition](absent-watches.md): leaving nothing behind, and missing no first write.
 
 ## The disk

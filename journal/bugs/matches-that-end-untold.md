@@ -30,7 +30,8 @@ A match that was born in the last half second, or while the zone was cut off, is
 Take two histories in which the cut-off zone issues different matches, and is then destroyed. The rest of the cluster is the same in both, so no record by name can be made.
 
 Holding a match's records back until its name has left the zone would close that, but a consumer with `--zones` is promised to carry on during a cut.
-So only a new kind of record is left, which has a consumer drop the matches of a registry that it does not list. We did not build that.
+So a rebuilt registry now gets the entry of a stand-in, `~lost~ZONE~…`, which ends like the others. Its gap tells a consumer to check its copy, and needs no new kind of record.
+It comes after every such loss, since nobody knows whether a name is missing. The test is `a_group_gets_a_gap_for_the_matches_that_nobody_can_name`. A registry that was itself never named gets none.
 The expected failure is `copied_names::open_bug_a_group_is_told_of_a_match_that_was_born_during_a_cut`.
 
 A keyspace that is confined to one zone has no copies of its registry either, since its names may not leave that zone.

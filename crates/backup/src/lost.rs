@@ -318,13 +318,14 @@ impl Recovery<'_> {
         for name in registries {
             // Planned again, now that nothing more can move out of the zone, or be born.
             let mut deadline = None;
-            let plan = loop {
+            let mut plan = loop {
                 let plan = survey.plan(admin, &name, self.holdings).await?;
                 let lost = plan.lost.iter().map(|(name, copies)| (name, copies)).collect();
                 if self.make_final(admin, survey, lost, &mut deadline).await? {
                     break plan;
                 }
             };
+            plan.entries.extend(untold::stand_in(admin, survey, &name).await?);
             let registry = Image { name, zone: inquiry.zone.clone(), ..Image::default() };
             let rebuilt = loader.rebuild(&registry, &plan.entries).await;
             rebuilt.map_err(|error| {

@@ -4,12 +4,15 @@
 //! partition's own log can make one. So the match is restored to nothing, with an expiry that has passed, and no client sees it.
 //! What is left to do is read from the registries, so a run that is cut short forgets none.
 //! A node of `bf22d2d2` takes no part in that for a match that is over, so below level 5 those are left for a later run.
+//!
+//! A lost registry may have had matches that nobody can name. One [stands in](stand_in) for them, so that a group gets a gap.
 
 use anyhow::Result;
 use bytes::Bytes;
-use edgeward_client::Reason;
+use edgeward_client::api::RebuiltEntry;
 use edgeward_client::api::list_partitions_response::Entry;
 use edgeward_client::api::restore_partition_response::Outcome;
+use edgeward_client::{Reason, RequestId};
 use edgeward_store::Level;
 use futures_util::{StreamExt, stream};
 
@@ -26,6 +29,28 @@ pub struct Untold {
     pub failures: Vec<String>,
     /// How many must wait for `finalize`.
     pub left: usize,
+}
+
+/// The entry of a match that never was, for a registry that is being rebuilt. `None` unless the keyspace has a feed.
+pub(crate) async fn stand_in(
+    admin: &Admin,
+    survey: &Survey,
+    registry: &[u8],
+) -> Result<Option<RebuiltEntry>> {
+    let keyspace = survey.keyspace();
+    let has_feed = admin.keyspace(keyspace).await?.is_some_and(|it| it.feed.is_some());
+    let found = registry.strip_prefix(b"~issued~").zip(survey.agreed_ms).filter(|_| has_feed);
+    Ok(found.map(|(zone, now_ms)| {
+        // It must not be over before it is restored, or it would wait for level 5.
+        let rest = format!("~3600000~{:032x}", RequestId::at(now_ms, rand::random()).0);
+        RebuiltEntry {
+            keyspace: keyspace.into(),
+            partition: [b"~lost~", zone, rest.as_bytes()].concat().into(),
+            lost_with: survey.zone().into(),
+            abandoned: true,
+            ..Default::default()
+        }
+    }))
 }
 
 /// Must follow the loading of all that the backups have. No failure ends it, since the recovery has yet to say what it has lost.

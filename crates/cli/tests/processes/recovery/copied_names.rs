@@ -6,8 +6,10 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use edgeward_client::api::feed_record::Event;
-use edgeward_client::api::{InspectPartitionsRequest, ListCopiedNamesRequest, edit, ends_at_ms};
-use edgeward_client::{Partition, Reason};
+use edgeward_client::api::{
+    FeedRecord, InspectPartitionsRequest, ListCopiedNamesRequest, edit, ends_at_ms,
+};
+use edgeward_client::{Feed, Partition, Reason};
 use edgeward_link::{Cut, Rules};
 use futures_util::future::{join_all, try_join_all};
 use tokio::time::{sleep, timeout};
@@ -43,6 +45,17 @@ pub(super) async fn until_copied(
         }
         assert!(Instant::now() < deadline, "never copied: {missing:?}");
         sleep(Duration::from_millis(50)).await;
+    }
+}
+
+/// Of a partition whose name begins so.
+async fn first_record(feed: &mut Feed, prefix: &[u8]) -> FeedRecord {
+    loop {
+        let records = timeout(PATIENCE, feed.next()).await.expect("none came").unwrap();
+        feed.ack();
+        if let Some(first) = records.into_iter().find(|it| it.partition.starts_with(prefix)) {
+            return first;
+        }
     }
 }
 
@@ -157,8 +170,7 @@ async fn it_is_told_although_the_other_nodes_have_forgotten_matches_that_ended_a
     }
     cluster.run("lost restore z2 --keyspace game --empty-if-missing --confirm z2");
     let mut feed = client.feed("game", "index");
-    let records = timeout(PATIENCE, feed.next()).await.unwrap().unwrap();
-    assert_eq!(records[0].partition, game.name());
+    assert_eq!(first_record(&mut feed, game.name()).await.event(), Event::Gap);
 }
 
 /// A scan makes a new file. The pause is the cause: a small registry would keep no changes after it.
@@ -187,12 +199,10 @@ async fn the_next_name_of_a_large_and_quiet_registry_waits_for_no_scan() {
     assert!(!files().is_disjoint(&before), "every follower has scanned it again");
 }
 
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "its end was never told")]
-async fn open_bug_a_group_is_told_of_a_match_that_was_born_during_a_cut() {
-    let cluster = TestCluster::running(3, &[]);
+/// Gives the name of a match that was born while its zone was cut off, and then lost.
+async fn lose_during_a_cut(cluster: &TestCluster) -> Bytes {
     cluster.run("keyspace alter local --feed index");
-    let (client, zone) = (cluster.client().await, cluster.zone("z2"));
+    let zone = cluster.zone("z2");
     let far = cluster.client_of(&zone, "z2-s0").await;
     issue(&far, "local", HOUR).await;
     let cuts = Cut::around_nodes(&zone, cluster.topology()).into();
@@ -201,11 +211,29 @@ async fn open_bug_a_group_is_told_of_a_match_that_was_born_during_a_cut() {
     let game = issue(&far, "local", HOUR).await;
     zone.into_iter().for_each(|node| cluster.kill(node).unwrap());
     cluster.run("lost restore z2 --empty-if-missing --confirm z2");
+    game.name().clone()
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_group_gets_a_gap_for_the_matches_that_nobody_can_name() {
+    let cluster = TestCluster::running(3, &[]);
+    let game = lose_during_a_cut(&cluster).await;
+    let client = cluster.client().await;
+    let gap = first_record(&mut client.feed("local", "index"), b"~lost~z2~").await;
+    assert_eq!(gap.event(), Event::Gap);
+    assert_eq!(refusal(&client.partition("local", game)).await, Reason::Finished);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "its end was never told")]
+async fn open_bug_a_group_is_told_of_a_match_that_was_born_during_a_cut() {
+    let cluster = TestCluster::running(3, &[]);
+    let (game, client) = (lose_during_a_cut(&cluster).await, cluster.client().await);
     let (mut feed, mut told) = (client.feed("local", "index"), BTreeSet::new());
     while feed.backlogs().await.unwrap().iter().any(|it| it.1.waiting_partitions > Some(0)) {
         let records = timeout(Duration::from_millis(200), feed.next()).await;
         told.extend(records.into_iter().flat_map(Result::unwrap).map(|it| it.partition));
         feed.ack();
     }
-    assert!(told.contains(game.name()), "its end was never told");
+    assert!(told.contains(&game), "its end was never told");
 }

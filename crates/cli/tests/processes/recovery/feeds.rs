@@ -705,3 +705,29 @@ async fn a_group_gets_a_gap_for_each_name_of_an_unread_edition_in_a_lost_zone() 
 async fn so_it_does_if_the_directory_was_lost_too() {
     lose_an_unread_edition(2).await;
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "it was never told")]
+async fn open_bug_so_it_does_if_the_nodes_have_started_on_empty_disks() {
+    let cluster = TestCluster::running(3, &["--no-follow"]);
+    cluster.run("keyspace alter local --feed index");
+    let (client, far) = (cluster.client().await, cluster.client_at("z2-s0").await);
+    far.partition("local", "kept").put("gold", "1").await.unwrap();
+    let backup = cluster.back_up("local", "");
+    far.partition("local", "gone").put("sword", "rare").await.unwrap();
+    cluster.run(&format!("restore {backup} {WHOLE}"));
+    until_well(&cluster);
+    let zone = cluster.zone("z2");
+    zone.iter().for_each(|node| cluster.kill(*node).unwrap());
+    zone.iter().for_each(|node| std::fs::remove_dir_all(cluster.data_folder(*node)).unwrap());
+    cluster.start_and_wait();
+    cluster.until_logged_by_any("a group has read a replaced edition");
+    cluster.run("lost restore z2 --empty-if-missing --confirm z2");
+    let (mut feed, mut told) = (client.feed("local", "index"), Vec::new());
+    while feed.backlogs().await.unwrap().iter().any(|it| it.1.waiting_partitions > Some(0)) {
+        let records = tokio::time::timeout(Duration::from_millis(200), feed.next()).await;
+        told.extend(records.into_iter().flat_map(Result::unwrap).map(|it| it.partition));
+        feed.ack();
+    }
+    assert!(told.contains(&"gone".into()), "it was never told");
+}

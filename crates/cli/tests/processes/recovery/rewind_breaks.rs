@@ -45,6 +45,8 @@ impl TestCluster {
 async fn a_rewind_reaches_before_a_lost_zone_only_as_far_as_the_recorder_had_come() {
     let cluster = TestCluster::running(4, &[]);
     let ada = cluster.client_at("z3-s0").await.partition("local", "ada");
+    // The zone's registry is lost too, so the trail gets a stand-in for its matches.
+    issue(ada.client(), "local", HOUR).await;
     let (recorder, backup) = cluster.follow_all(&["local"]);
     ada.put("gold", "1").await.unwrap();
     let saved = quiet_moment().await;
