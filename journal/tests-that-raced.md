@@ -34,7 +34,7 @@ They now close the reading end of a FIFO, which takes no child.
 `unread_small_replies_are_bounded…` took a watch's progress mark for a step with no change, whenever it had run for 5 s. It now passes over marks, within the same time.
 
 Two tests of the peers' transport failed at the lowest priority, on a core with three busy loops: `peers_dial_at_once…` and `frames_queued_while_dialling…`. The first met a dial's own deadline, which is there for slow peers.
-A link whose dial fails drops its queue, which would explain the second. Both now stop the transport's clock while they wait, and still have a minute of real time.
+A link whose dial fails drops its queue, which would explain the second. Both now stop the transport's clock while they wait, and still have a minute of real time. On that core all five runs then passed, where one of two had.
 
 ## Wrong turns
 

@@ -51,3 +51,19 @@ that is behind more bytes than the node can read in that time. The SDKs end such
 The last passes, and we did not keep it. That sweep finds the partitions that have lost a leader or a disk, and at 16 partitions a turn two seeds had some at risk for 5 and 13 s, where none had been. A late answer costs less than a late repair.
 
 The simulator overstates the lateness, since its stopwatch stands still while others have the core, and the server's does not. With one that went on, the story was 1.8 to 1.9 s late, and still failed.
+
+### Answers first, and earlier timeouts
+
+We printed each late answer with its turn. Most were late by about two turns of 0.5 to 1.4 s: one in the socket, and the one that answered them. [This attempt](calls-that-waited-unread.patch) went at both, with no limit on any class of work:
+
+- A node that has been late twice fails a client's call as soon as its next two turns would outlast the timeout.
+- A starved turn that has answers to send leaves out its background work, unless a repair is urgent. Only one or three in a row may.
+
+| | this story, four seeds: late by | the long dip, 48 seeds: those with unanswered calls | its worst lateness |
+|---|---|--:|--:|
+| before | 1.8 to 2.6 s | 5 | 3.4 s |
+| earlier timeouts | 1.7 to 2.6 s | 4 | 2.9 s |
+| and one turn left out | 1.3 to 1.7 s | 1 | 2.3 s |
+| and three | 1.4 to 1.8 s | 2 | 2.2 s |
+
+It helps, and fails about as many requests. But neither story passes: a turn's input alone takes most of a second. We did not merge it, since it halves the turns in which a starved node looks for failures, and we had not measured what that costs its repairs.

@@ -25,3 +25,5 @@ That was the lesser part. Most had left with 0.5 to 2.4 s to go, to a node that 
 **An attempt that failed** ([the patch](calls-that-were-sent-too-late.patch)) had a node ask for 1 s for a second after it had been starved. Seed 29 passed, and seed 21 left 20 calls unanswered for 196.
 But every seed failed about 38,000 requests for 28,000, where the story allows 35,000, and the shorter dip broke its limits too. An SDK keeps back every old call while any time is asked for.
 A client that timed its own attempts would know better than the node what a call needs. That is a change to four SDKs, and was not tried.
+
+[A later attempt](calls-that-waited-unread.md#answers-first-and-earlier-timeouts), in the node, left only seed 29.

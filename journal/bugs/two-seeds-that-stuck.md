@@ -18,6 +18,15 @@ Each replica that has just ended now gets one rest, in up to three rounds. Pages
 
 **Tests.** `a_move_at_the_end_of_a_later_rest_gets_one_too`, which the old check fails, and two that both must fail: `pages_that_stay_are_reported` and `a_partition_that_never_rests_is_reported`.
 
+## Two more
+
+Of 5,500 seeds from 740,000,000 on `5ec1c273`, four failed. One is above, and [one has been mended](fetch-from-a-damaged-replica.md#the-choice-cost-too-many-campaigns). These two are open, and lost nothing.
+
+| seed | how it showed | what is known |
+|---|---|---|
+| 740003988 | An old disk that could not heal was still in use 20 s after the faults. | Its node had condemned it, and waited for three partitions to replace it. Their leaders were in another zone, and did not. By reading, it gives the disk up after 45 s all the same. We did not find out why they kept it. |
+| 740004485 | A former witness kept a finished match's tombstone for over 90 s. | It asked the registry at every sweep, and was refused as `overloaded`. All nodes had started together, and so swept together, and the leader took only the first three of each burst. That fits the seed's small limit of page reads. Fewer asked each time. A quicker retry would add to a real overload, so we left it. |
+
 ## The first, again
 
 Its seed has shifted. Once the late question had been mended, we played it as a story: a node of eight loses power, the other seven are killed or stop, and one is killed again 5 to 120 ms after they have started, with one, two or three zones.
