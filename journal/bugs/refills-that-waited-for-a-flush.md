@@ -31,7 +31,8 @@ With all those, and repairs first until the last copy had left, five runs took 7
 
 ## What is left
 
-**It is still slower than in `871cc16f`.** The rest is of two kinds:
+**It is still slower than in `871cc16f`.** In six runs of each, side by side, the gauges said that all was whole after 12 to 19 s, against 7 to 13 s. Nine tenths of the bytes had left after 9 to 14 s, against 5 to 7.
+Only the old build had link-time optimisation. With that, and without this fix, four runs were whole after 10 to 15 s. The rest is of two kinds:
 
 - The last elections, which replace the lost disk in idle partitions, came after 4 to 5 s, where they had taken 3. The two mates get a tenth of the core each, and take two turns a second. This load overloads today's nodes before the fault, and only just fills the old ones.
 - A large partition goes at one piece for two turns, which is 1.3 MB/s while turns are 70 ms apart. The old code sent pieces in the same way.
