@@ -11,3 +11,5 @@
 **Test.** `a_trail_that_is_behind_the_backup_does_not_undo_its_expiry`.
 
 **Cost.** None.
+
+**What is left.** If the earlier request's ID is from a fast clock, the requests do not show the order, and the longer life still wins. A backup would have to store its version's step, which only a feed counts.

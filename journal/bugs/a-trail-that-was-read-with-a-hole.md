@@ -17,6 +17,8 @@ We first thought of reading the whole trail beside any such file. That is a week
 A tester then found three more in it: each hour was judged by its own note, so an older one was read without a newer, after a slow dating, a killed pruning, or the removal of a damaged file.
 Now only a run of the oldest is passed over, and a note holds while its files are no more than it counted (`no_file_is_passed_over_after_one_that_is_read`).
 
+A fourth took going back to `bf22d2d2` for longer than `--keep`, since that release prunes no hour that has the agreed time. A backup that it took is now read from the oldest of its own hours (`the_hours_that_the_last_release_could_not_prune_do_not_count`).
+
 **Cost.** An empty file for each such hour, and two listings a minute while there are any. A trail of `bf22d2d2` is no longer read at all for a backup from after the upgrade.
 
 **What is left.** By reading, a hole remains if a recorder's clock was over ten minutes fast while it had no agreed time, and it then stopped within a minute of getting that time, and a backup was taken before any recorder ran again.

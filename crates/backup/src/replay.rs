@@ -490,29 +490,40 @@ mod tests {
         assert_eq!(roll(&[change]).keys[0].1.expiry, Expiry::new(Some(1), Some(60)));
     }
 
+    /// What is left of a backup's expiry, beside a record of its version that has none and is dated before it.
+    fn expiry_beside(step: u64, issued_ms: Option<u64>, issue_times_ms: [u64; 2]) -> Option<u64> {
+        let (expiry, issue_times) =
+            (Expiry::new(Some(500), None), issue_times_ms.map(|it| it..it + 1).into());
+        let base = Image { version: 1, read_at_ms: 100, expiry, issue_times, ..Image::default() };
+        let (mut track, id) =
+            (Track::new(base), |ms| format!("00000000-{ms:04x}-7000-8000-000000000000"));
+        track.add(FeedRecord {
+            event: if step == 0 { Event::Change } else { Event::Settings }.into(),
+            version: 1,
+            step,
+            time_ms: 10,
+            request_id: issued_ms.map(id).unwrap_or_default(),
+            ..FeedRecord::default()
+        });
+        track.finish(Bytes::new(), "zone", &BTreeMap::new()).image.expiry.map(|it| it.at_ms)
+    }
+
     #[test]
     fn a_trail_that_is_behind_the_backup_does_not_undo_its_expiry() {
-        let expiry = |step, issued_ms: u64| {
-            let (expiry, issue_times) = (Expiry::new(Some(500), None), vec![10..11, 50..51]);
-            let base =
-                Image { version: 1, read_at_ms: 100, expiry, issue_times, ..Image::default() };
-            let mut track = Track::new(base);
-            track.add(FeedRecord {
-                event: if step == 0 { Event::Change } else { Event::Settings }.into(),
-                version: 1,
-                step,
-                time_ms: issued_ms,
-                request_id: match step {
-                    2 => String::new(),
-                    _ => format!("00000000-{issued_ms:04x}-7000-8000-000000000000"),
-                },
-                ..FeedRecord::default()
-            });
-            track.finish(Bytes::new(), "zone", &BTreeMap::new()).image.expiry.map(|it| it.at_ms)
-        };
-        assert_eq!([expiry(0, 10), expiry(1, 10), expiry(2, 10)], [Some(500); 3]);
+        for (step, issued_ms) in [(0, Some(10)), (1, Some(10)), (1, None)] {
+            assert_eq!(expiry_beside(step, issued_ms, [10, 50]), Some(500));
+        }
         // The backup's machine has a fast clock, and it lacks this request.
-        assert_eq!(expiry(1, 60), None);
+        assert_eq!(expiry_beside(1, Some(60), [10, 50]), None);
+    }
+
+    mod known_issues {
+        #[test]
+        #[should_panic(expected = "the earlier request wins")]
+        fn a_request_from_a_fast_clock_does_not_outlast_the_backups() {
+            let expiry = super::expiry_beside(1, Some(60), [50, 60]);
+            assert!(expiry.is_some(), "the earlier request wins");
+        }
     }
 
     #[test]

@@ -238,8 +238,12 @@ impl<'a> Rolling<'a> {
         let from_ms = self.from_ms;
         self.claimed_ms = self.saved.1;
         for trail in &trails {
+            let first_ms = match newest {
+                Some(it) => trail.unpruned_from_ms(it).await?,
+                None => 0,
+            };
             let add = |file_ms, record: FeedRecord| {
-                if record.edition == edition {
+                if record.edition == edition && file_ms >= first_ms {
                     let name = self.name_of(&record.partition);
                     let is_own = is_wanted(survey, &name);
                     dealings.note(&name, &record, |it| is_wanted(survey, it));

@@ -337,14 +337,28 @@ impl Trail {
         Ok(found.into_values().map(|it| FeedRecord::decode(&it[..])).collect::<Result<_, _>>()?)
     }
 
+    /// The oldest hour that `bf22d2d2` has left, if this backup may be of that release. It deletes none that ends in `Z`.
+    async fn first_old_hour(&self, base: &Manifest) -> Result<Option<Option<Place>>> {
+        if base.agreed_time || self.label().await?.is_none_or(|it| it.since_ms.is_none()) {
+            return Ok(None);
+        }
+        Ok(Some(self.place.children().await?.into_iter().min_by_key(is_agreed)))
+    }
+
     /// Whether `bf22d2d2` may have deleted hours that this backup needs. It left no note, but began with the oldest.
     pub(crate) async fn may_be_pruned_past(&self, base: &Manifest) -> Result<bool> {
-        let is_old =
-            !base.agreed_time && self.label().await?.is_some_and(|it| it.since_ms.is_some());
-        let first = self.place.children().await?.into_iter().next();
-        Ok(is_old
-            && first
-                .is_none_or(|it| *it.file_name().trim_end_matches('Z') > *hour_of(base.started_ms)))
+        let is_after =
+            |it: Place| *it.file_name().trim_end_matches('Z') > *hour_of(base.started_ms);
+        let is_late = |first: Option<Place>| first.is_none_or(is_after);
+        Ok(self.first_old_hour(base).await?.is_some_and(is_late))
+    }
+
+    /// Files from before this time are older than the backup, and `bf22d2d2` may have deleted those that followed them.
+    pub(crate) async fn unpruned_from_ms(&self, base: &Manifest) -> Result<u64> {
+        let first = self.first_old_hour(base).await?.flatten().filter(|it| !is_agreed(it));
+        let Some(first) = first else { return Ok(0) };
+        let latest_ms = base.started_ms.saturating_sub(SKEW_MS);
+        Ok(files_of(&first).await?.map(|it| it.0).fold(latest_ms, u64::min))
     }
 
     /// Reads every file, and returns the number of records.
@@ -610,6 +624,22 @@ mod tests {
         // One of the first hour's files has been moved away since.
         trail.note(&Note::Dated { at_ms, first_ms, last_ms: first_ms + 1, count: 2 }).await?;
         assert_eq!(count_from(&trail, base_ms).await?, 0);
+        Ok(())
+    }
+
+    #[tokio::test]
+    async fn the_hours_that_the_last_release_could_not_prune_do_not_count() -> Result<()> {
+        let folder = tempfile::tempdir()?;
+        let trail = with_two_records(&folder, Now { ms: NOW_MS, is_agreed: true }).await?;
+        trail.set_label(&Label { group: "it".into(), since_ms: Some(1) }).await?;
+        let ms = NOW_MS + 5 * HOUR_MS;
+        trail.append(Vec::new(), Now { ms, is_agreed: false }, String::new()).await?;
+        let old = |started_ms| Manifest { started_ms, ..Manifest::default() };
+        assert_eq!(trail.unpruned_from_ms(&old(ms + HOUR_MS)).await?, ms);
+        assert!(trail.unpruned_from_ms(&old(ms - HOUR_MS)).await? > NOW_MS);
+        assert_eq!(trail.unpruned_from_ms(&base(ms + 1)).await?, 0);
+        assert!(!trail.may_be_pruned_past(&old(ms + 1)).await?);
+        assert!(trail.may_be_pruned_past(&old(NOW_MS + HOUR_MS)).await?);
         Ok(())
     }
 

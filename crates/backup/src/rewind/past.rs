@@ -216,6 +216,7 @@ impl Past {
         mut visit: impl FnMut(Filed, FeedRecord),
     ) -> Result<Links> {
         let Span { since_ms, until_ms: end_ms } = self.span;
+        let since_ms = since_ms.max(self.trail.unpruned_from_ms(self.manifest()).await?);
         // Each span counts the steps of a version afresh, and one before it has nothing that the backup lacks.
         let visit = |filed @ Filed { file_ms, .. }, it: FeedRecord| {
             let is_later = end_ms.is_some_and(|end_ms| file_ms >= end_ms);
