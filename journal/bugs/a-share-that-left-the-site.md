@@ -13,3 +13,6 @@ The first two failures left only the ends of their logs, which show no slowness.
 **What is left.** Beside the 90 loops the first replacement passed five runs of six. In the sixth the new node itself was found slow three times, and such a node is rightly given nothing until 25 s after it has recovered.
 Beside 30 loops, even the old test passed all three runs.
 The present test passed all five runs beside the 90 loops.
+
+Later it failed two runs of eight, four at a time on four cores beside 40 loops. The new node was never slow in those. Node 0 was, while the partitions were being written, and the others joined within a second of its recovery.
+So they probably took its replicas before the test had pinned any back. Waiting for that before the cluster grows has not been tried. The test of scrubbing passed all eight.
