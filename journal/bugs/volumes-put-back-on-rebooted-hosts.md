@@ -43,6 +43,10 @@ The last release's deployments have no folder for it, so below level 5 the node 
 **Cost.** One sync of the host's disk at each start. A host whose own disk fails loses its node, and so does a full one that copies on write. Whoever fills `/var/tmp` can stop a first start, but no restart on ext4 or XFS.
 A host's disk that only stalls stops nothing, so its counterfoil lags for that long.
 
+A tester broke the first form of this fix twice. A start was refused only in its first turn, when it had already named itself in the disk's note.
+One such start [hid a move](a-hidden-run.md#a-killed-start-hid-a-move), and a true word lost a write. With no seal either, 63 of them pushed the last real run out, and sound disks counted as old.
+A start with no counterfoil now reads its level from the disk, and is refused before it writes anything. The first test checks the note. Below level 5 such a node reads its log once more at each start.
+
 ## A run with no seal ignored its counterfoil
 
 **Found by** a tester. With `/dev/shm` full or read-only, volumes that were put back served six partitions of six without a write, although their counterfoils were sound.

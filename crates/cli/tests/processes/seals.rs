@@ -118,8 +118,11 @@ fn a_node_runs_only_while_it_keeps_a_counterfoil() {
     let cluster = TestCluster::running(1, &[]);
     until_whole(&cluster);
     cluster.kill(RESTARTED).unwrap();
+    let note = || fs::read(cluster.data_folder(RESTARTED).join("disk/sealed")).unwrap();
+    let before = note();
     let folder = start_with_own_folder(&cluster, RESTARTED, "5");
     until_stopped_for_lack_of_counterfoil(&cluster);
+    assert!(note() == before, "a start that was refused counts as a run");
 
     fs::create_dir(&folder).unwrap();
     start_with_own_folder(&cluster, RESTARTED, "5");
