@@ -57,6 +57,12 @@ A start with no counterfoil now reads its level from the disk, and is refused be
 
 **Test.** `a_run_that_can_keep_no_seal_still_reads_and_writes_its_counterfoil`.
 
+## A verdict that a killed start took along
+
+**Found by** a tester. Volumes were put back to an abandoned history with a longer log, so only their notes showed it. The first start renewed the note, and was killed before any sync. After a reboot they served without a write.
+
+**Fix.** The verdict was only in the seal until the first batch. A start now syncs it to the counterfoil too, before it writes the note. The test is `it_stays_so_if_the_start_that_found_it_ends_before_its_first_batch`.
+
 ## A sound disk behind a stale seal
 
 The same tester had a sound disk called old. After runs with a private `/dev/shm`, one with the host's was named after the stale seal there, and so below the counterfoil's run. It was killed before its first sync.

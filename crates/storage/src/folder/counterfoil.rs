@@ -122,11 +122,9 @@ impl HostDisk for CounterfoilFile {
         self.writer.try_send(()).ok();
     }
 
-    fn unsettle(&self) -> Result<(), Error> {
-        let Some(found) = self.found.filter(|it| it.has_settled) else { return Ok(()) };
-        let (file, bytes) =
-            (lock(&self.shared).file.clone(), encode(Counterfoil { has_settled: false, ..found }));
-        let written = file.write_all_at(&bytes, 0).and_then(|()| file.sync_data());
+    fn amend(&self, counterfoil: Counterfoil) -> Result<(), Error> {
+        let file = lock(&self.shared).file.clone();
+        let written = file.write_all_at(&encode(counterfoil), 0).and_then(|()| file.sync_data());
         written.map_err(|error| Error::io("write the counterfoil", &error))
     }
 
@@ -288,6 +286,28 @@ mod tests {
         site.copy("early", "data");
         assert_eq!(site.run("one", 1, || ()), LastSeal::Missing);
         site.copy("abandoned", "data");
+        assert_eq!(site.run("one", 1, || ()), LastSeal::Behind);
+    }
+
+    #[test]
+    fn it_stays_so_if_the_start_that_found_it_ends_before_its_first_batch() {
+        let site = Site::new();
+        let (data, host) = (site.path("data"), site.path("one"));
+        site.run("one", 1, || ());
+        site.copy("data", "early");
+        site.run("other", 9, || ());
+        site.copy("data", "abandoned");
+        site.copy("early", "data");
+        // The host stays up after its last run, so the next is named after that.
+        let (path, mut sealed) = (name_for("edgeward-seal-", &data).unwrap(), Vec::new());
+        let path = Path::new("/dev/shm").join(path);
+        site.run_with("one", 1, |_| sealed = fs::read(&path).unwrap());
+        fs::write(&path, sealed).unwrap();
+        site.copy("abandoned", "data");
+        let mut disk = folder::open(&data, 1, 0, 1, Options::default()).unwrap();
+        seal(&data, &mut disk.log, 0, CounterfoilFile::open(&data, &host).ok()).unwrap().unwrap();
+        drop(disk);
+        forget_seal(&data).unwrap();
         assert_eq!(site.run("one", 1, || ()), LastSeal::Behind);
     }
 

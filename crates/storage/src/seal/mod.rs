@@ -62,8 +62,8 @@ pub(crate) trait HostDisk: Send + Sync {
     /// The same for the last that was noted, as one that has settled.
     fn settle(&self);
 
-    /// Takes that back from what was found, and waits until the disk has it.
-    fn unsettle(&self) -> Result<(), Error>;
+    /// Replaces what was found before the run begins, and waits until the disk has it.
+    fn amend(&self, counterfoil: Counterfoil) -> Result<(), Error>;
 
     fn failure(&self) -> Option<Error>;
 }
@@ -176,9 +176,14 @@ impl Seal {
         let run = note::name_after(after_seal.or(before_reboot), random);
         let has_settled =
             counterfoil.is_some_and(|it| it.has_settled && !note.has_left(it.run, MANY_RUNS));
-        // Once the note has this run, it no longer shows that the volume has been away.
-        if !has_settled {
-            disk.iter().try_for_each(|it| it.unsettle())?;
+        // Once the note has this run, it no longer shows that the volume has been away, or has missed a run.
+        if let Some((disk, before)) = disk.as_ref().zip(counterfoil) {
+            if found == LastSeal::Behind {
+                // An error would have the run go on without the verdict.
+                disk.amend(Counterfoil { synced: Lsn(u64::MAX), has_settled, ..before }).ok();
+            } else if before.has_settled && !has_settled {
+                disk.amend(Counterfoil { has_settled, ..before })?;
+            }
         }
         let seal = Self { memory, disk, run, has_settled: Arc::new(has_settled.into()) };
         if !matches!(found, LastSeal::Matching(_)) {
