@@ -67,6 +67,7 @@ A start with no counterfoil now reads its level from the disk, and is refused be
 
 The same tester had a sound disk called old. After runs with a private `/dev/shm`, one with the host's was named after the stale seal there, and so below the counterfoil's run. It was killed before its first sync.
 A run is now named after the last on its host. The test is `a_stale_seal_and_a_start_with_no_batch_make_no_sound_volume_old`.
+About 32 runs that could keep no seal did the same, as their names drifted out of its reach. They now take the least step, which allows for 65,000 (`nor_do_many_runs_that_could_not_reach_that_seal`).
 
 ## What is left
 

@@ -416,6 +416,25 @@ mod tests {
     }
 
     #[test]
+    fn nor_do_many_runs_that_could_not_reach_that_seal() {
+        let site = Site::new();
+        let (data, host) = (site.path("data"), site.path("one"));
+        site.run("one", 1, || ());
+        let mut disk = folder::open(&data, 1, 0, 1, Options::default()).unwrap();
+        let open = || CounterfoilFile::open(&data, &host).ok();
+        let _held = seal(&data, &mut disk.log, 0, open()).unwrap().unwrap();
+        let path = Path::new("/dev/shm").join(name_for("edgeward-seal-", &data).unwrap());
+        let stale = fs::read(&path).unwrap();
+        for _ in 0..64 {
+            seal(&data, &mut disk.log, 0, open()).unwrap().unwrap();
+        }
+        fs::remove_file(&path).and_then(|()| fs::write(&path, stale)).unwrap();
+        let (_, found) = seal(&data, &mut disk.log, 0, open()).unwrap().unwrap();
+        forget_seal(&data).unwrap();
+        assert_ne!(found, LastSeal::Behind);
+    }
+
+    #[test]
     fn an_idle_run_writes_that_it_has_settled_and_makes_its_file_again_or_says_why_not() {
         let site = Site::new();
         let (data, host) = (site.path("data"), site.path("one"));

@@ -173,6 +173,8 @@ impl Seal {
         let before_reboot = counterfoil.and_then(|it| note.last_since(it.run, MANY_RUNS));
         // Nor may it be named below runs that its seal has missed.
         let after_seal = sealed.map(|it| note.last_since(it, ONE_HOST).unwrap_or(it));
+        // Runs that keep no seal must stay within reach of one that the host may still have.
+        let random = if memory.failure().is_some() { note::least_step(random) } else { random };
         let run = note::name_after(after_seal.or(before_reboot), random);
         let has_settled =
             counterfoil.is_some_and(|it| it.has_settled && !note.has_left(it.run, MANY_RUNS));

@@ -35,6 +35,11 @@ pub(super) fn name_after(sealed: Option<u64>, random: u64) -> u64 {
     (sealed.unwrap_or(random) / UNIT * UNIT).wrapping_add(step)
 }
 
+/// Makes `random` give the least step in [`name_after`].
+pub(super) fn least_step(random: u64) -> u64 {
+    random - random % MAX_STEP_UNITS
+}
+
 impl Note {
     pub(crate) fn read(files: &dyn Files) -> Self {
         match files.read(NOTE).and_then(|it| it.whole()) {
