@@ -68,3 +68,8 @@ The command now ends only if every partition has a leader, and no leader has any
 **Tests.** `nobody_ends_as_idle_beside_a_zone_whose_nodes_cannot_reach_each_other`, `…_that_has_yet_to_elect` and `both_end_as_idle_beside_a_deposed_leader_that_still_answers`.
 
 **Cost.** For 10 s after a node's start, a feed's end takes a listing and a question to each partition. It fails beside a consumer that holds a batch for over 12 s. A change of leader takes one more entry in a table.
+
+## A queue beside new timers
+
+A tester found that the last fix made `timers --until-idle` fail on a healthy cluster, while clients set 400 timers a second for later or for another queue. Each takes a look, during which its node may have work, and all nodes had to have none in two rolls in a row.
+Now each must say so once after the period, and all at once only if a partition may have moved (`nodes_that_look_at_new_timers_by_turns_are_idle_unless_partitions_move`). So beside both such writes and constant handoffs, it can still fail and say why.

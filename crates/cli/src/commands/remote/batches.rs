@@ -82,8 +82,8 @@ struct Roll {
     was_away: bool,
     /// Whether a partition may have no leader. With nothing waiting, a lag is that of one which has just left.
     has_doubts: bool,
-    /// A node that may have something.
-    waiting: Option<u32>,
+    /// The nodes that may have something.
+    waiting: BTreeSet<u32>,
     /// How many partitions of all nodes may. That falls while a new queue looks through them.
     count: u64,
 }
@@ -102,9 +102,29 @@ impl Roll {
             was_away: !silent.is_empty() || asked.elapsed() > PROMPT,
             silent: silent.into_keys().collect(),
             has_doubts: heard.iter().any(|(node, it)| !it.covers.contains(node) || it.lag_ms > 0),
-            waiting: heard.iter().find(|it| it.1.waiting_partitions > Some(0)).map(|it| *it.0),
+            waiting: heard
+                .iter()
+                .filter(|it| it.1.waiting_partitions > Some(0))
+                .map(|it| *it.0)
+                .collect(),
             count: heard.values().filter_map(|it| it.waiting_partitions).map(u64::from).sum(),
         }
+    }
+}
+
+/// The nodes that have yet to say that they have nothing. Not all need say so at once, since each new timer of any
+/// queue takes a look. But they must if a partition may have gone from one to another.
+#[derive(Default)]
+struct Unclear(Option<BTreeSet<u32>>);
+
+impl Unclear {
+    /// Gives one of them, after the last two rolls.
+    fn after(&mut self, before: &Roll, after: &Roll) -> Option<u32> {
+        let nodes = match self.0.take().filter(|_| !before.has_doubts && !after.has_doubts) {
+            Some(nodes) => &nodes & &after.waiting,
+            None => &before.waiting | &after.waiting,
+        };
+        self.0.insert(nodes).first().copied()
     }
 }
 
@@ -131,6 +151,7 @@ async fn until_idle(
     let ((), mut before) = tokio::join!(sleep(period), first);
     // `unserved` is what the partitions said, if they were asked just before.
     let (mut has_settled, mut unserved, mut since) = (false, None, None::<(u64, Instant)>);
+    let mut unclear = Unclear::default();
     loop {
         client.until_served().await?;
         let mut after = Roll::take(call, client).await;
@@ -145,12 +166,13 @@ async fn until_idle(
         if !is_steady || !has_settled && (before.was_away || after.was_away) {
             sleep(SETTLING).await;
             (before, has_settled, unserved, since) = (after, true, None, None);
+            unclear = Unclear::default();
             continue;
         }
         // It waits on while fewer wait than ever.
         let now = (after.count, Instant::now());
         let (_, since) = *since.insert(since.map_or(now, |it| now.min(it)));
-        let why = match (before.waiting.or(after.waiting), unserved.take()) {
+        let why = match (unclear.after(&before, &after), unserved.take()) {
             (Some(node), _) => Some(format!("n{node} cannot give it, or another consumer has it")),
             (None, Some(None)) => return Ok(()),
             _ if !before.has_doubts && !after.has_doubts => return Ok(()),
@@ -233,4 +255,27 @@ async fn write(text: String) -> Result<()> {
         sender.send(output.raw(text.as_bytes()).and_then(|()| Ok(output.check_open()?)))
     });
     written.await?
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// After each roll but the first.
+    fn unclear(rolls: &[&[u32]], has_doubts: bool) -> Vec<Option<u32>> {
+        let roll = |nodes: &&[u32]| {
+            let waiting = nodes.iter().copied().collect();
+            Roll { silent: Vec::new(), was_away: false, has_doubts, waiting, count: 0 }
+        };
+        let (rolls, mut unclear) = (Vec::from_iter(rolls.iter().map(roll)), Unclear::default());
+        rolls.windows(2).map(|it| unclear.after(&it[0], &it[1])).collect()
+    }
+
+    #[test]
+    fn nodes_that_look_at_new_timers_by_turns_are_idle_unless_partitions_move() {
+        let by_turns: [&[u32]; 4] = [&[0], &[1], &[0, 2], &[1]];
+        assert_eq!(unclear(&by_turns, false), [Some(0), Some(0), None]);
+        assert_eq!(unclear(&by_turns, true), [Some(0); 3]);
+        assert_eq!(unclear(&[&[], &[1], &[0, 1], &[1]], false), [Some(1); 3]);
+    }
 }
