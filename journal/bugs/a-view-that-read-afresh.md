@@ -34,7 +34,11 @@ So a deleted decider does not retire while views keep coming, as with transactio
 and keeps the result in the first in rank that has a partition and may store the values. The test is `the_retry_of_a_view_whose_decider_has_no_partition_gets_the_first_result`.
 That costs such a view one more round of reads and a commit, and uses its ID up in that part. `Outcome` finds it there, and not at the decider. Other views pay nothing.
 
-**What is left** is one case, for views and for transactions alike: the name that would have kept the result is created between two attempts.
+A tester found two forms that this does not reach, after the last changes of code. The part that stands in keeps the result only for its own keyspace's time, which may be shorter than the decider's.
+Keeping it longer meets [the bound on older results](a-timely-trade-that-had-expired.md), and preferring a part with a longer time helps only if there is one. The first has an expected failure in `trades::result_times`.
+And if no part exists, nothing keeps which of several failed conditions was heard of first. Naming the lowest would mend that, and have each such view wait for all earlier parts. It has no test. Neither was attempted.
+
+**What is left besides** is one case, for views and for transactions alike: the name that would have kept the result is created between two attempts.
 In one history a client reads the absent name under an ID, somebody writes it, and the client retries. In the other the first attempt is lost on its way. The retry must find nothing in the first (P24), and the write in the second, if that
 was confirmed before the attempt that arrives was made. The ID's time tells nothing, since it is the same in both. If the read stores nothing, all disks are the same in both. So it must store its ID where the new partition will look.
 

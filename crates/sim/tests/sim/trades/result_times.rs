@@ -72,6 +72,19 @@ mod known_issues {
     use super::*;
 
     #[test]
+    #[should_panic(expected = "the retry has read afresh")]
+    fn a_view_has_the_result_time_of_a_decider_that_has_no_partition() {
+        let (mut market, _) = Market::with_bank().unwrap();
+        let (absent, bob) = (Address::new("bank".into(), "vault".into()), market.bob.clone());
+        let look = super::super::endings::steps([Action::Get { key: "gold".into() }]);
+        let view = market.cluster.draw_trade(COORDINATOR, &[(&absent, look.clone()), (&bob, look)]);
+        let first = market.ask(view.clone()).unwrap().unwrap();
+        market.cluster.wait(10_000).unwrap();
+        market.write(3, &bob, &Write::Transaction(add("gold", 1))).unwrap().unwrap();
+        assert_eq!(market.ask(view).unwrap().unwrap(), first, "the retry has read afresh");
+    }
+
+    #[test]
     #[should_panic(expected = "its decider still keeps such results")]
     fn a_holder_whose_results_outgrow_their_room_takes_a_timely_trade() {
         let (mut market, loan) = Market::with_bank().unwrap();
