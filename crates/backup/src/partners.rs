@@ -11,6 +11,7 @@ use bytes::Bytes;
 use edgeward_client::Error;
 use edgeward_client::api::list_partitions_response::Entry;
 use edgeward_client::api::{Keyspace, is_registry};
+use futures_util::future::join_all;
 use futures_util::{StreamExt, stream};
 use tokio::time::timeout;
 
@@ -25,6 +26,7 @@ use crate::{Admin, Cause, Holdings, Survey, own_copy};
 
 /// A backup's clock and a partition's may be this far apart.
 const SKEW_MS: u64 = 1000;
+const LISTINGS_AT_ONCE: usize = 16;
 
 /// The partitions of one keyspace that go back, as their images have them.
 pub(crate) struct Partners<'a> {
@@ -122,30 +124,32 @@ impl<'a> Partners<'a> {
             if self.saved.is_empty() { Ok(Vec::new()) } else { admin.client.keyspaces().await };
         let mut unasked =
             Vec::from_iter(keyspaces.as_ref().err().map(|it| format!("any keyspace ({it})")));
-        for Keyspace { name, .. } in keyspaces.unwrap_or_default() {
-            let inquiry = Inquiry { keyspace: name, ..survey.inquiry.clone() };
-            match self.ask_in(admin, &inquiry).await {
-                Ok(names) => unasked.extend(names.iter().map(Name::to_string)),
-                Err(error) => unasked.push(format!("{} ({error:#})", inquiry.keyspace)),
+        let inquiry = |it: Keyspace| Inquiry { keyspace: it.name, ..survey.inquiry.clone() };
+        let inquiries = Vec::from_iter(keyspaces.unwrap_or_default().into_iter().map(inquiry));
+        // Each listing may wait for a registry in the lost zone.
+        for some in inquiries.chunks(LISTINGS_AT_ONCE) {
+            let listings = join_all(some.iter().map(|it| list_alive(admin, it))).await;
+            for (inquiry, listing) in some.iter().zip(listings) {
+                match listing {
+                    Ok(entries) => {
+                        let names = self.ask_in(admin, inquiry, entries).await;
+                        unasked.extend(names.iter().map(Name::to_string));
+                    }
+                    Err(error) => unasked.push(format!("{} ({error:#})", inquiry.keyspace)),
+                }
             }
         }
         Risks { named: self.risks, unasked, forgetful: self.forgetful, ..Risks::default() }
     }
 
     /// Returns those that may be alive, and have not answered.
-    async fn ask_in(&mut self, admin: &Admin, inquiry: &Inquiry) -> Result<Vec<Name>> {
-        let (keyspace, gone) =
-            (&*inquiry.keyspace, (inquiry.cause == Cause::Zone).then_some(&inquiry.zone));
-        let (mut entries, unread) =
-            admin.partitions_heard(keyspace, Bytes::new()).await?.into_parts();
-        entries.retain(|it| it.zones.iter().any(|zone| Some(zone) != gone));
-        // The matches of a registry that is lost too may have moved out.
-        let mut heard = Vec::new();
-        for registry in &unread {
-            let names = inquiry.names(admin, registry).await?.into_iter();
-            heard.extend(names.map(|partition| Entry { partition, ..Entry::default() }));
-        }
-        entries.extend(survivors(admin, inquiry, heard).await.into_iter().map(|it| it.0));
+    async fn ask_in(
+        &mut self,
+        admin: &Admin,
+        inquiry: &Inquiry,
+        mut entries: Vec<Entry>,
+    ) -> Vec<Name> {
+        let keyspace = &*inquiry.keyspace;
         entries.retain(|it| !(keyspace == self.keyspace && self.saved.contains_key(&it.partition)));
         let name_of =
             |it: &Entry| Name { keyspace: keyspace.into(), partition: it.partition.clone() };
@@ -182,7 +186,7 @@ impl<'a> Partners<'a> {
                 None => unasked.push(name_of(&entry)),
             }
         }
-        Ok(unasked)
+        unasked
     }
 
     fn compare(&mut self, survivor: &Name, its: &Trades) {
@@ -201,6 +205,22 @@ impl<'a> Partners<'a> {
             self.forgetful.push(survivor.to_string());
         }
     }
+}
+
+/// The partitions of a keyspace that may not be lost.
+async fn list_alive(admin: &Admin, inquiry: &Inquiry) -> Result<Vec<Entry>> {
+    let (keyspace, gone) =
+        (&*inquiry.keyspace, (inquiry.cause == Cause::Zone).then_some(&inquiry.zone));
+    let (mut entries, unread) = admin.partitions_heard(keyspace, Bytes::new()).await?.into_parts();
+    entries.retain(|it| it.zones.iter().any(|zone| Some(zone) != gone));
+    // The matches of a registry that is lost too may have moved out.
+    let mut heard = Vec::new();
+    for registry in &unread {
+        let names = inquiry.names(admin, registry).await?.into_iter();
+        heard.extend(names.map(|partition| Entry { partition, ..Entry::default() }));
+    }
+    entries.extend(survivors(admin, inquiry, heard).await.into_iter().map(|it| it.0));
+    Ok(entries)
 }
 
 /// Leaves out those that the nodes know to be lost, or to have ended. Each comes with the node that has its best copy.
