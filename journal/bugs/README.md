@@ -539,5 +539,6 @@ Checks that were wrong, too kind, or dependent on timing.
 - [Feeds and timers made turns that grew with their backlogs](turns-that-grew-with-a-backlog.md).
 - [A starved node kept its leaders during an outage](slow-in-a-storm.md), and a busy one lost them all.
 - [Leaders never rested among machines that are starved by turns](leaders-that-never-rested.md).
+- [Three slow seconds of one node woke six spare nodes for good](spares-woken-by-a-stand-in.md)
 - [A visitor drew a partition into a zone that was then lost](a-visitor-drew-a-partition-away.md).
 - [The lab's clusters of several machines ran at level 1](lab-at-the-first-level.md).

@@ -6,6 +6,7 @@
 
 use edgeward_topology::{NodeId, Tolerance, ZoneId};
 
+use super::room::has_room;
 use crate::view::View;
 
 /// How many of the nearest zones a node has partners in.
@@ -40,6 +41,19 @@ pub(super) fn preference(
     let start = (place.unwrap_or(0) / group_size * group_size) % nodes.len().max(1);
     nodes.rotate_left(start);
     nodes
+}
+
+/// Whose copyset this node's partitions should join. It stands in for an earlier node of its site that has room and leads
+/// far fewer, as after that was slow for a moment. Such a site has not split for its load, so no spare node is needed.
+pub(super) fn owner(view: View) -> NodeId {
+    let me = view.me().node;
+    let is_passed_over = |node: &NodeId| {
+        let load = view.load(*node);
+        (view.peers().is_node_up(*node) && view.topology().is_active(*node))
+            && (has_room(load) && load.partitions < view.load(me).partitions / 2)
+    };
+    let site = view.topology().site(view.site()).nodes.iter().copied();
+    site.take_while(|it| *it != me).find(is_passed_over).unwrap_or(me)
 }
 
 /// The copysets paired with this node's in the nearest zones.

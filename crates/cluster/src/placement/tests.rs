@@ -362,6 +362,11 @@ const CASES: &[(&[Given], &[Handoff])] = {
         (&[Members([0, 4, 7]), Moved(20)], &[]),
         (&[Members([0, 4, 7]), Moved(30)], &[(JoinCopyset, 0, [0, 3, 6])]),
         (&[Members([0, 4, 7]), Moved(30), Unfilled], &[]),
+        // A node that leads in place of the first wakes no spare nodes, as it does if the site has split for its load.
+        (&[Members([1, 3, 6]), Moved(30), Leads(1, 1200), Serves(1, 8000), Serves(0, 6000)], &[]),
+        (&[Members([1, 5, 8]), Moved(30), Leads(1, 1200), Serves(1, 8000), Serves(0, 6000)], &[(JoinCopyset, 1, [1, 3, 6])]),
+        (&[Members([1, 3, 6]), Moved(30), Leads(1, 1200), Serves(1, 8000), Serves(0, 16_000)], &[(JoinCopyset, 1, [1, 4, 9])]),
+        (&[Members([1, 3, 6]), Moved(30), Leads(1, 1200), Serves(1, 8000), Serves(0, 6000), Leads(0, 900)], &[(JoinCopyset, 1, [1, 4, 9])]),
         (&[Added(9), Holds(3, 200)], &[(Fill, 0, [0, 6, 9])]),
         (&[Added(9), Holds(3, 200), OnOneHost([0, 9])], &[]),
         (&[OnOneHost([0, 3])], &[(Repair, 0, [0, 6, 9])]),
