@@ -36,6 +36,8 @@ The expected failure is `copied_names::open_bug_a_group_is_told_of_a_match_that_
 
 A keyspace that is confined to one zone has no copies of its registry either, since its names may not leave that zone.
 
+A tester found that the stand-in of a replaced edition's registry comes with no `gap`, since its ID is later than the publication. Its other records come, so the manual asks consumers to heed any.
+
 ## An old edition in the lost zone
 
 After a whole restore, a group hears that a name has gone from that name's partition in the old edition. `lost restore` gave up only the edition that serves, so what the old one had in the lost zone was never offered again.
