@@ -58,6 +58,9 @@ A tester found that the retry of a view failed as `finished` once a match that i
 An attempt that is refused now looks its ID up in every part that may have kept a result, and asks the best that has one. If none has, the refusal stands, and nothing is stored.
 The test is `the_retry_of_a_view_gets_the_first_result_although_a_part_now_refuses`. A refused view takes one more round of reads, and fails retryably if one of those parts is out of reach.
 
+A second tester found a hole in that. If another part's failed condition was heard of before the refusal, the search for a keeper took the finished match for an absent name, and a second result was kept elsewhere.
+A finished match is now asked too, and the next part only if it has no result. The test is `so_it_does_if_the_match_that_kept_it_has_finished…`, and such a view takes one more commit.
+
 ## An outcome that called it rejected
 
 The same tester asked for the `Outcome` of a view that had succeeded, and whose result had no room. It said `results_full`, which was only the note that stood in that result's place.

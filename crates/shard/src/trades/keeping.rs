@@ -70,7 +70,8 @@ impl Keeping {
         };
         *said = Some(match result {
             Ok(Answer::Found(Found { finding: Finding::Outcome(it), .. })) => Ok(it.is_some()),
-            Ok(_) => Ok(true),
+            // A match that has finished still has its results.
+            Ok(_) | Err(Failure::Rejected(Rejection::Finished)) => Ok(true),
             Err(failure @ Failure::Rejected(Rejection::Sealed)) => Err(failure),
             Err(failure)
                 if matches!(failure, Failure::Rejected(_)) || failure.fate() == Fate::Refused =>
@@ -105,6 +106,10 @@ impl Keeping {
                 self.search(trade, (spares, Operation::Locate), errand);
                 return self.ask_best(trade, errand);
             }
+            Err(Failure::Rejected(Rejection::Finished)) if let Some(asked) = &mut self.search => {
+                asked.pop();
+                return self.ask_best(trade, errand);
+            }
             Err(failure @ Failure::Rejected(RequestIdReused)) => Err(failure),
             Err(
                 Failure::Rejected(MadeByAnother | OtherDecider | RequestIdExpired | Sealed)
@@ -135,7 +140,9 @@ impl Keeping {
                 Err(failure) => return Progress::Done(Err(failure)),
                 Ok(false) => {}
                 Ok(true) => {
-                    (self.keeper, *asked) = (number, Vec::new());
+                    // The others' answers wait behind it until it has answered again.
+                    asked.push((number, None));
+                    self.keeper = number;
                     self.ask(trade, self.verdict(trade, errand), errand);
                     return Progress::Waiting;
                 }

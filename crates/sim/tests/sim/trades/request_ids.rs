@@ -176,6 +176,41 @@ fn the_retry_of_a_view_gets_the_first_result_although_a_part_now_refuses() -> Re
     Ok(())
 }
 
+/// The other match is nearer to the coordinator, so its failed condition is heard of first.
+#[test]
+fn so_it_does_if_the_match_that_kept_it_has_finished_and_a_condition_now_fails()
+-> Result<(), Violation> {
+    let mut market = Market::open()?;
+    let long = market.cluster.issue(Tolerance::LOCAL, NodeId(3), 90_000)?;
+    let short = market.cluster.issue(Tolerance::LOCAL, COORDINATOR, 60_000)?;
+    let [long, short] = [long, short].map(|it| market.cluster.address(it).clone());
+    let abel = Address::new(market.ada.keyspace().clone(), "abel".into());
+    let conditions = vec![Condition { key: "gold".into(), test: Test::Absent }];
+    let parts = [
+        (&abel, get_gold()),
+        (&long, get_gold()),
+        (&short, Transaction { conditions, ..get_gold() }),
+    ];
+    let [view, later] = [(); 2].map(|()| market.cluster.draw_trade(COORDINATOR, &parts));
+    let first = market.ask(view.clone())?;
+    assert!(matches!(&first, Ok(Answer::Written(it)) if it.failed_condition.is_none()));
+    market.write(3, &long, &Write::DeletePartition)?.expect("it is calm");
+    market.write(COORDINATOR.0, &short, &Write::Transaction(add("gold", 1)))?.expect("it is calm");
+    assert_eq!(market.ask(view)?, first);
+    // One that the finished match does not have is kept in the next.
+    let first = market.ask(later.clone())?;
+    assert!(matches!(&first, Ok(Answer::Written(it)) if it.failed_condition == Some(0)));
+    market
+        .write(
+            COORDINATOR.0,
+            &short,
+            &Write::Transaction(steps([Action::Delete { key: "gold".into() }])),
+        )?
+        .expect("it is calm");
+    assert_eq!(market.ask(later)?, first);
+    Ok(())
+}
+
 #[test]
 #[should_panic(expected = "the retry has read afresh")]
 fn open_bug_the_retry_of_a_view_whose_decider_has_since_been_created_reads_afresh() {
