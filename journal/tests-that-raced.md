@@ -48,6 +48,11 @@ The C# lane's large values once found no reachable leader, while the audit and f
 That order, and keeping compilers from the test of a new node's share, took two faults out of those tests. Each now has its own in the simulator:
 `slow_disks::a_large_first_write_is_answered_when_all_disks_are_slow`, and `placement::a_spare_node_takes_its_share…`. With repeated slow spells the spare node leads nothing, which is an expected failure.
 
+## Snapshots that were taken in turn
+
+`a_zone_that_has_gone_back_waits_for_its_keepers…` failed once on a crowded host. It copied three live disks one after another, so the last had seen later records of the first. That node rightly learned from its mate that it had gone back, and never waited for its keepers.
+This test and three others now take their snapshots at one moment, which is the harder case. No assertion changed.
+
 ## Eased tests that were made strict again
 
 A model that wrote none of these changes checked them by reading.

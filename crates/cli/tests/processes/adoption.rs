@@ -5,7 +5,7 @@ use std::fs;
 use edgeward_topology::NodeId;
 
 use crate::clients::{check, run, shell, until_well};
-use crate::faults::{adopt, put_back_under_seal, put_back_volume, snapshot_volume};
+use crate::faults::{adopt, put_back_under_seal, put_back_volume, snapshot_together};
 use crate::support::{TestCluster, until};
 
 const FIRST: NodeId = NodeId(0);
@@ -66,7 +66,7 @@ fn remains_are_not_pruned_on_the_word_of_another_founding() {
 #[test]
 fn a_disk_that_is_known_to_be_old_is_adopted_only_with_its_loss_accepted() {
     let cluster = with_gold("1");
-    cluster.nodes().iter().for_each(|node| snapshot_volume(&cluster, *node));
+    snapshot_together(&cluster, cluster.nodes());
     cluster.kill_all().unwrap();
     cluster.start_and_wait();
     cluster.kill_all().unwrap();
@@ -87,7 +87,7 @@ fn a_disk_that_is_known_to_be_old_is_adopted_only_with_its_loss_accepted() {
 #[test]
 fn an_adoption_is_refused_if_the_peers_show_the_disk_to_be_old() {
     let (cluster, old) = (with_gold("1"), [FIRST, NodeId(1)]);
-    old.iter().for_each(|node| snapshot_volume(&cluster, *node));
+    snapshot_together(&cluster, &old);
     cluster.kill_all().unwrap();
     cluster.start_and_wait();
     until_well(&cluster);

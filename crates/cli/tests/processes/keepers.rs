@@ -1,7 +1,7 @@
 //! What an operator sees of a zone that has gone back, and how they end that.
 
 use crate::clients::{run, shell, until_well};
-use crate::faults::{put_back_under_seal, put_back_volume, snapshot_volume};
+use crate::faults::{put_back_under_seal, put_back_volume, snapshot_together, snapshot_volume};
 use crate::support::{TestCluster, until};
 
 #[test]
@@ -16,7 +16,7 @@ fn a_zone_that_has_gone_back_waits_for_its_keepers_and_then_says_so_until_it_is_
             String::from_utf8_lossy(&shell(&cluster, "edgeward status").stdout).contains(text)
         });
     };
-    home.iter().for_each(|node| snapshot_volume(&cluster, *node));
+    snapshot_together(&cluster, home);
     cluster.kill_all().unwrap();
     cluster.start_and_wait();
     cluster.until_settled();

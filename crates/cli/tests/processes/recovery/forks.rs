@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use super::text;
 use crate::clients::{run, shell};
-use crate::faults::{put_back_volume, snapshot_volume};
+use crate::faults::{put_back_volume, snapshot_together};
 use crate::support::{TestCluster, until};
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -22,7 +22,7 @@ async fn the_true_copy_outlasts_a_revived_group_and_comes_back_as_the_runbook_sa
     let ada = cluster.client_at("z0-s0").await.partition("local", "ada");
     ada.put("gold", "1").await.unwrap();
     until("all to be well", || status().status.success());
-    former.iter().for_each(|node| snapshot_volume(&cluster, *node));
+    snapshot_together(&cluster, &former);
     ada.pin("z1-s0").await.unwrap();
     cluster.until_listed_in(&ada, "z1");
     ada.put("gold", "true").await.unwrap();
