@@ -512,6 +512,7 @@ Checks that were wrong, too kind, or dependent on timing.
 - [The last copies of a lost directory were read only for their ends](entries-dropped-unread.md).
 - [A test sometimes lost two zones at once](two-zones-in-one-test.md).
 - [Two fresh seeds stuck](two-seeds-that-stuck.md). One is open.
+- [The simulator called a true record false](a-shadow-without-its-terms.md).
 - [Two ways in which a given-up zone still drops its copies](copies-that-a-given-up-zone-still-drops.md). Open.
 - [Dead keepers hold up a move between live zones](a-move-that-keepers-hold-up.md). Open.
 - [One request ID paid twice](one-id-paid-twice.md).

@@ -140,6 +140,10 @@ impl Checks {
         if slot == Slot(1) && self.agreement.has_earlier(log) {
             tally.note(Rare::UsedAgain);
         }
+        if let Some(terms) = Command::decode_terms(value) {
+            self.feeds.committed(log.0, &terms);
+            self.trades.committed(log.0, &terms, (now, tally))?;
+        }
         let command = Command::decode(value);
         if let Some(command) = &command {
             self.matches.committed(log.0, command, now);

@@ -75,6 +75,12 @@ fn seeds_with_feeds_keep_every_promise() {
     assert!(OF_SEEDS_WITH_FEEDS.iter().all(|it| summary.tally.get(*it) > 0), "{summary}");
 }
 
+/// In this seed a retirement is proposed just behind an erasure, whose unread record refuses it.
+#[test]
+fn the_checks_heed_the_terms_that_come_with_a_write() {
+    assert_eq!(run(Plan::draw(760_000_359), None).violation, None);
+}
+
 #[test]
 fn seeds_with_reads_from_nearby_keep_every_promise() {
     let seeds = Plan::FIRST_SEED_WITH_RECENT_READS..Plan::FIRST_SEED_WITH_RECENT_READS + 80;
