@@ -316,6 +316,7 @@ Backups, restores, imports and lost zones.
 - [A rewind began from a backup that a slow clock had dated](a-rewind-from-a-misdated-backup.md)
 - [A trail was read with a hole, after every upgrade](a-trail-that-was-read-with-a-hole.md)
 - [A trail that was behind its backup undid an expiry](a-trail-behind-its-backup.md)
+- [A follower kept erased values, since it missed their commit](a-follower-that-missed-an-erasures-commit.md). It is open.
 - [`lost restore` took ten seconds for each other keyspace](a-recovery-that-listed-keyspaces-in-turn.md)
 - [No rewind reached before the start of a recorder on a new cluster](a-past-that-a-new-recorder-hid.md)
 - [A rewind did not miss a file that had a partition's whole life](a-lost-file-that-nobody-missed.md)

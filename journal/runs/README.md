@@ -60,3 +60,4 @@ What checks and measurements found, each on the commit that it names.
 - [The bugs that the list omitted](the-omitted-bugs.md): which are mended and which listed, the eased tests, and some runs of the audit.
 - [The testers after `2ef43d4d`](the-testers-after-2ef43d4d.md): what three found, what four more found in the fixes, and the second readings.
 - [The last check, on `8245c666`](the-check-of-8245c666.md): the cases of three releases, the upgrade, part of the audit, and the second reading.
+- [The testers after `5ec1c273`](the-testers-after-5ec1c273.md): what eight found, the last record of calls, and fresh seeds.

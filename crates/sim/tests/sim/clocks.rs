@@ -562,7 +562,8 @@ fn a_zone_that_restarts_cut_off_expires_by_the_time_that_it_has_counted() -> Res
 #[test]
 fn a_disk_and_a_clock_that_are_ahead_expire_no_key() -> Result<(), Violation> {
     for fast in [HOME, NodeId(2)] {
-        check_key_beside_a_disk_that_is_ahead(fast.into(), 1)?;
+        check_key_beside_a_disk_that_is_ahead(fast.into(), 1, false)?;
+        check_key_beside_a_disk_that_is_ahead(fast.into(), 1, true)?;
     }
     Ok(())
 }
@@ -573,10 +574,14 @@ fn nor_does_that_disk_among_clocks_that_are_all_ahead() -> Result<(), Violation>
     let zone = three_zones().zone(ZoneId(0));
     [1, 2]
         .into_iter()
-        .try_for_each(|restarts| check_key_beside_a_disk_that_is_ahead(zone, restarts))
+        .try_for_each(|restarts| check_key_beside_a_disk_that_is_ahead(zone, restarts, true))
 }
 
-fn check_key_beside_a_disk_that_is_ahead(fast: Nodes, restarts: usize) -> Result<(), Violation> {
+fn check_key_beside_a_disk_that_is_ahead(
+    fast: Nodes,
+    restarts: usize,
+    logs_correction: bool,
+) -> Result<(), Violation> {
     let mut cluster = three_zones();
     let zone = cluster.zone(ZoneId(0));
     cluster.jump_time(WEEK_MS)?;
@@ -585,7 +590,9 @@ fn check_key_beside_a_disk_that_is_ahead(fast: Nodes, restarts: usize) -> Result
     cluster.inflict_for(Harm::Kill.on(NodeId(2)), 15_100);
     cluster.jump_time(-WEEK_MS)?;
     cluster.wait(14_000)?;
-    cluster.log_time();
+    if logs_correction {
+        cluster.log_time();
+    }
     let put = put_expiring(&mut cluster, "k99");
     assert!(cluster.ask(HOME, LOCAL, put)?.is_ok());
     cluster.isolate(zone);
