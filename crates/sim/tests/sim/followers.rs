@@ -81,3 +81,33 @@ fn a_last_replicas_copy_has_every_write_that_it_holds() -> Result<(), Violation>
     assert_eq!(version_of_copy(&mut cluster, last)?, version - 1, "a salvage commits nothing");
     Ok(())
 }
+
+/// Each of these shows a bug in `docs/known-issues.md`, and fails once that is fixed.
+mod known_issues {
+    use super::*;
+
+    /// How many slots a follower holds without knowing them to be committed, long after a quiet partition's last write.
+    fn left_in_doubt(was_away: bool) -> Result<usize, Violation> {
+        let mut cluster = Cluster::start(Plan::calm([1, 3, 1], &[Tolerance::LOCAL]))?;
+        cluster.put(0)?;
+        let follower = NodeId(2);
+        cluster.move_to(0, NodeId(0))?;
+        cluster.wait(5000)?;
+        cluster.put(0)?;
+        if was_away {
+            cluster.isolate(follower);
+        }
+        cluster.wait(65_000)?;
+        cluster.heal();
+        cluster.wait(60_000)?;
+        let log = cluster.replica(follower, 0).expect("it is a member").acceptor().log();
+        Ok(log.matched().since(log.commit()))
+    }
+
+    #[test]
+    #[should_panic(expected = "it keeps what that write may have erased")]
+    fn a_follower_that_was_away_learns_of_a_quiet_partitions_last_commit() {
+        assert_eq!(left_in_doubt(false).unwrap(), 0, "nothing was wrong");
+        assert_eq!(left_in_doubt(true).unwrap(), 0, "it keeps what that write may have erased");
+    }
+}
