@@ -61,3 +61,5 @@ What checks and measurements found, each on the commit that it names.
 - [The testers after `2ef43d4d`](the-testers-after-2ef43d4d.md): what three found, what four more found in the fixes, and the second readings.
 - [The last check, on `8245c666`](the-check-of-8245c666.md): the cases of three releases, the upgrade, part of the audit, and the second reading.
 - [The testers after `5ec1c273`](the-testers-after-5ec1c273.md): what eight found, the last record of calls, and fresh seeds.
+- [What slowed `peak`](what-slowed-peak.md) at `5ec1c273`: the disk's spells and spare nodes that were woken, and hardly the counterfoil.
+- [The record of `5a9ce486`](the-record-of-5a9ce486.md), beside `bf22d2d2`: both miss 15 ms, the new build takes more CPU, and one lost zone failed requests elsewhere.

@@ -1,6 +1,6 @@
 # `peak` at `0078ca98`
 
-These are all the runs behind [the benchmarks](../../docs/reference/benchmarks.md#figures), on one virtual machine of 32 AMD EPYC cores that ran nothing else.
+[A later record](the-record-of-5a9ce486.md) has replaced these runs in the benchmarks. They were on one virtual machine of 32 AMD EPYC cores that ran nothing else.
 For each seed the release `bf22d2d2` ("old") ran first, and then `0078ca98` ("new"). Both were plain release builds, each under its own lab. No run warmed the machine up, and none was repeated or left out.
 Between runs the data was deleted and the disk synced.
 

@@ -1,6 +1,6 @@
 # The record of `be0321a0`
 
-These are all the runs behind [the benchmarks](../../docs/reference/benchmarks.md#a-guided-build-moves-and-a-lost-zone), on two virtual machines of 32 AMD EPYC cores that ran nothing else. For each seed `871cc16f` ("old") ran its scenarios, and then `be0321a0` ("new").
+These include the runs behind [the figures of a guided build](../../docs/reference/benchmarks.md#a-guided-build). All were on two virtual machines of 32 AMD EPYC cores that ran nothing else. For each seed `871cc16f` ("old") ran its scenarios, and then `be0321a0` ("new").
 Each ran under its own lab, built without line tables. The guided builds were trained while other builds ran. Every run that ended passed its checks.
 
     edgeward lab run scenarios/SCENARIO.toml --duration SECONDSs --seed SEED --out out
