@@ -34,6 +34,14 @@ The checker caught 46 of 47 planted errors. It is weak on a false `request_id_ex
 | `5ec1c273` | 5,500 | [Four stuck](../bugs/two-seeds-that-stuck.md). One is mended, one was the check's fault, and two are open |
 | `8245c666` | 750 | None |
 | `5a9ce486` | 1,000 | One, [by the check's fault](../bugs/a-shadow-without-its-terms.md) |
+| `ac0b283a` | 1,250 | Two stuck, and neither is traced |
+
+In seed 770000853 a node never forgot a tombstone. It passes on `5ec1c273`, whose schedule differs. In seed 770001050 the root stayed unavailable after six lost disks and an old one, as it does on `5ec1c273`.
+That is 8,500 seeds in all, of the 10,000 that we wanted on the last code.
+
+## Installs
+
+An archive of `5a9ce486`, and a clone of `39f4fde1` by a local URL, each ran the demo outside the checkout, with a write, a move and a read.
 
 ## The second readings
 
